@@ -151,7 +151,7 @@ def test_train_refuses_a_default_that_contradicts_the_dataset(tmp_path, capsys):
     prepare_rows(tmp_path, build_rows(days=range(9)), missing="zero")
     options = [f"--data={tmp_path / 'out'}", f"--output-dir={tmp_path / 'run'}"]
     assert main(["train", *options, "--set=data.missing=mask"]) == 2
-    assert "was prepared with 'zero'" in capsys.readouterr().err
+    assert "was prepared with 'zero'; use that value, or prepare" in capsys.readouterr().err
 
 
 def test_predict_applies_an_override_to_the_default(tmp_path):

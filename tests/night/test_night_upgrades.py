@@ -55,6 +55,15 @@ def test_night_of_release_0_4_0_keeps_its_job(nights, override):
     assert record["settings_digest"] == STORED_DIGESTS[override]
 
 
+@pytest.mark.parametrize("overrides", [[], ["--set=data.overlap=replace"]])
+def test_night_of_release_0_4_0_keeps_its_job_without_its_overlap_rule(nights, overrides):
+    record = {"job_id": "own", "job_name": "nightly-stored"}
+    write_record(nights, record | {"settings_digest": STORED_DIGESTS["data.overlap=add"]})
+    nights.cluster.add_job("own", "running", "nightly-stored", JobConfig())
+    assert nights.run_night(1, *overrides) == 0
+    assert nights.actions == ["resume"]
+
+
 def test_retrain_replaces_a_job_whose_stored_digest_ignores_it(nights):
     record = {"job_id": "own", "job_name": "nightly-stored"}
     write_record(nights, record | {"settings_digest": STORED_DIGESTS[URL_ARGUMENT]})

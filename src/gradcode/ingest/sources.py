@@ -49,7 +49,8 @@ def merge_dataset_config(
             value = stored_value if set(stored_value) <= set(config.covariate_columns) else value
         if value != stored_value and is_key_set(config, key, explicit_keys):
             raise InputError(
-                f"data.{key} = {value!r}, but the dataset was prepared with {stored_value!r}"
+                f"data.{key} = {value!r}, but the dataset was prepared with {stored_value!r}; "
+                "use that value, or prepare the dataset again from all its tables"
             )
     # UNSET is not encoded, so a job of 0.1.0 exports the same bytes as it did then.
     remembered: dict[str, Any] = {

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping, Sequence, Set
 from datetime import date
-from itertools import combinations
-from typing import Any, Literal
+from itertools import combinations, product
+from typing import Any, Literal, get_args
 
 import msgspec
 from msgspec import Struct
@@ -14,7 +14,7 @@ from gradcode.job_file import JobSettings, flatten_config
 from gradcode.jobs.validation import decide_early_stop
 from gradcode.night.state import NightRecord
 from gradcode.redaction import redact_text, redact_values
-from gradcode.schema.config import TrainingConfig
+from gradcode.schema.config import OverlapRule, TrainingConfig
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import ValidationRecord
@@ -22,7 +22,9 @@ from gradcode.schema.records import ValidationRecord
 Action = Literal["submit", "resume", "wait", "retry", "refuse"]
 
 
-def _select_settings(settings: JobSettings, ignored_keys: Set[str]) -> tuple[object, object]:
+def _select_settings(
+    settings: JobSettings, ignored_keys: Set[str]
+) -> tuple[dict[str, object], object]:
     values = flatten_config(settings.config)
     keys = (settings.explicit_keys & values.keys()) - ignored_keys
     return {key: values[key] for key in keys}, values["model.arguments"]
@@ -35,14 +37,17 @@ def compute_settings_digest(settings: JobSettings, retraining_count: int) -> str
 
 
 def list_legacy_digests(settings: JobSettings, retraining_count: int) -> list[str]:
-    """Return the digests that release 0.4.0 may have stored, before APPEND_KEYS were added.
+    """Return the digests that release 0.4.0 may have stored, before the upgrade steps.
 
-    It covered those keys, and redacted the encoded document as one text.
+    Those add APPEND_KEYS, and change or delete data.overlap. That release covered these keys, and
+    redacted the encoded document as one text.
     """
     digests = []
+    overlap_settings = [{}, *({"data.overlap": rule} for rule in get_args(OverlapRule))]
     for size in range(len(APPEND_KEYS) + 1):
-        for keys in combinations(APPEND_KEYS, size):
-            document = *_select_settings(settings, UNCOMPARED_KEYS - set(keys)), retraining_count
+        for keys, overlap_setting in product(combinations(APPEND_KEYS, size), overlap_settings):
+            values, arguments = _select_settings(settings, UNCOMPARED_KEYS - set(keys))
+            document = values | overlap_setting, arguments, retraining_count
             text = msgspec.json.encode(document, order="sorted").decode()
             digests.append(compute_digest(redact_text(text).encode()))
     return digests
