@@ -33,6 +33,7 @@ trial has not seen. The outcome is a function of the weights and the batch, so t
 | A loss weight | An operand without a gradient among a term's nearest 24 elementwise nodes and reductions. It is compared only if it is equal under eight other seeds and perturbed model weights, and only confirms a failed comparison of gradients. |
 | Padding | Only a shard that is padded like its batch has its weights compared, since a factor may depend on the padded length. |
 | A weight that is random or comes from the model | A shard repeats its pass with the batch's result of each reduction over the samples. Such a reduction has equal output shapes and other input shapes in all shards. It is refused if that changes a weight and the gradient, but no carried state and no input of a layer. An element of a sorted tensor counts as a reduction. |
+| A ranking across samples | A `topk`, `sort` or `argsort` has as many rows in a shard as in its batch, but shorter ones. The batch repeats its pass with its last shard's keys above all others, and then below. It is refused if both change the gradient, but no carried state and no input of a layer. The order within a sample stays, so a sort by segments passes. Keys that are whole numbers, or depend on the seed but not on the parameters, are exempt. |
 | Weights that were equal for all samples of the trial | Each pass looks for unequal ones, and then compares the weights of two unequal parts of its shard. |
 | A second divisor that the trial did not see | The job stops and names `model.loss_reduction`. |
 

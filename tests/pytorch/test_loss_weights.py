@@ -155,7 +155,6 @@ def test_random_weights_that_numpy_normalizes_are_refused(tmp_path):
     raise AssertionError("the job normalizes the weights of each shard by themselves")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rank has no statistic to replace")
 def test_selection_of_samples_by_rank_is_refused(tmp_path):
     try:
         prepare_loss(tmp_path, "(x - y).square().flatten().topk(len(x)).values.mean()", "padded")

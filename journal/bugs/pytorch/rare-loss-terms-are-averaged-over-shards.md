@@ -35,6 +35,11 @@
   `loss[loss != loss] = 0`, `clamp` and `maximum` ended the search for weights, which now continues through them.
 - **Corrections of the third fix:** an independent test found that a statistic of the model's input was refused under a Gaussian
   likelihood, whose quotient counts as a weight. A statistic that changes a layer's input is now the model's own. It also found that
-  thresholds from `sort` and `kthvalue` passed, which are now replaced too. A selection by rank, as with `topk`, has no statistic to replace.
+  thresholds from `sort` and `kthvalue` passed, which are now replaced too.
+- **Fourth fix:** a selection by rank, as with `topk`, has no statistic to replace. So the trial and the checked steps of a padded or
+  random model change the ranks of one shard among the other samples, and compare the gradients (`tests/pytorch/test_sample_ranks.py`).
+  Of 11 such losses, each padded and random, 19 cases were accepted before and none is now. All 40 cases of 20 valid rankings stay
+  accepted. It costs one forward pass in a checked step of such a model, and three to ten passes more if the model ranks across samples.
+  A ranking of whole numbers, or one that selects a layer's input, is still computed for each shard.
 - **Equally padded halves:** the same test found that a checked step stopped a padded model with its own normalization if both halves
   had equal lengths. The job now records that its trial's gradients were not comparable (`tests/pytorch/test_padded_lengths.py`).

@@ -1,11 +1,13 @@
 """Records the reductions of a pass, and replaces their results (journal/design/loss-divisor.md).
 
 A shard can then repeat its pass with the statistics of the whole batch. Both passes have the same
-padding and random numbers, so only those statistics can change a loss weight.
+padding and random numbers, so only those statistics can change a loss weight. A ranking of the
+samples has no such statistic, so the whole batch repeats its pass with another ranking.
 """
 
 import inspect
 from collections.abc import Mapping, Sequence
+from functools import partial, wraps
 from pathlib import Path
 from types import CodeType
 from typing import Any, NamedTuple
@@ -14,6 +16,8 @@ import torch
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
+from gradcode.tasks.pytorch.passes import compute_state_digest
+
 _REDUCTION_NAMES = """
     amax amin aminmax bincount count_nonzero histc kthvalue linalg_norm linalg_vector_norm logsumexp
     max mean median min mode nanmean nanmedian nanquantile nansum norm prod quantile std std_mean
@@ -21,6 +25,7 @@ _REDUCTION_NAMES = """
 """
 REDUCTION_NAMES = frozenset(_REDUCTION_NAMES.split())
 NORMALIZATION_NAMES = ("softmax", "log_softmax", "normalize")
+RANKING_NAMES = ("argsort", "msort", "sort", "topk")
 INTERNAL_PATHS = (__file__, f"{Path(torch.__file__).parent}/")
 
 CallSite = tuple[CodeType, int]  # The calling function, and the offset of its instruction.
@@ -32,6 +37,15 @@ class Reduction(NamedTuple):
 
 
 ReductionTable = Mapping[CallSite, Sequence[Reduction]]
+
+
+class Ranking(NamedTuple):
+    row_count: int  # Each row is ranked by itself.
+    row_length: int
+    key_digest: Any
+
+
+RankingTable = Mapping[CallSite, Sequence[Ranking]]
 
 
 def _get_call_site() -> CallSite:
@@ -58,7 +72,7 @@ class ReductionRecorder(TorchFunctionMode):
         self._replacements = replacements
         self.reductions: dict[CallSite, list[Reduction]] = {}
         self.call_count = 0  # Of all functions. It differs if a replacement selects another branch.
-        self.layer_norms: list[str] = []  # Of the input of each call that gets a weight matrix.
+        self.layer_digests: list[Any] = []  # Of the input of each call that gets a weight matrix.
         # By the address of a sorted result: the input, and that result, which keeps the address.
         self._sorts: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
 
@@ -69,7 +83,7 @@ class ReductionRecorder(TorchFunctionMode):
         if not args or not isinstance(values := args[0], torch.Tensor) or values.is_nested:
             return result
         if values.is_floating_point() and _has_weight_matrix((args[1:], kwargs)):
-            self.layer_norms.append(float(values.detach().abs().sum()).hex())
+            self.layer_digests.append(compute_state_digest(values))
         if name in ("sort", "topk"):
             self._sorts[_get_address(result[0])] = values, result[0]
         elif name == "__getitem__" and self._sorts and not result.ndim:
@@ -106,6 +120,66 @@ class ReductionRecorder(TorchFunctionMode):
             result.add_(difference)
         else:
             result.mul_(difference.exp())
+
+
+class RankingRecorder(ReductionRecorder):
+    """At each call site of boundaries, the keys from that call's boundary on get other ranks.
+
+    They keep their order, and rank above all other keys if direction is 1, or below if it is -1.
+    """
+
+    def __init__(self, boundaries: Mapping[CallSite, Sequence[int]], direction: int = 1) -> None:
+        super().__init__({})
+        self._boundaries, self._direction = boundaries, direction
+        self.rankings: dict[CallSite, list[Ranking]] = {}
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if getattr(func, "__name__", "") in RANKING_NAMES and args:
+            func = wraps(func)(partial(self._rank_keys, func))
+        return super().__torch_function__(func, types, args, kwargs)
+
+    def _rank_keys(self, func: Any, keys: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
+        result, name = func(keys, *args, **kwargs), func.__name__
+        # Whole numbers, such as lengths, labels and the indices of experts, only group the samples.
+        if not (keys.ndim and keys.is_floating_point() and keys.frac().nan_to_num().any()):
+            return result
+        options = args[1:] if name == "topk" else args
+        dim = 0 if name == "msort" else kwargs.get("dim", kwargs.get("axis", [*options, -1][0]))
+        rankings, length = self.rankings.setdefault(site := _get_call_site(), []), keys.shape[dim]
+        rankings.append(Ranking(keys.numel() // length, length, compute_state_digest(keys)))
+        if site not in self._boundaries:
+            return result
+        ranks = keys.argsort(dim=dim, stable=True).argsort(dim)
+        boundary = self._boundaries[site][len(rankings) - 1]
+        ranks.movedim(dim, 0)[boundary:] += self._direction * length
+        if name == "argsort":
+            return func(ranks, *args, **kwargs)
+        if name == "msort":
+            return keys.gather(0, ranks.argsort(0))
+        indices = func(ranks, *args, **kwargs).indices
+        return type(result)((keys.gather(dim, indices), indices))
+
+
+def select_sample_rankings(
+    tables: Sequence[RankingTable], last_shard_fraction: float
+) -> dict[CallSite, list[int]]:
+    """Return, for the call sites that rank across samples, the index of the last shard's first key.
+
+    tables starts with that of the whole batch.
+    """
+    boundaries = {}
+    for site, rankings in tables[0].items():
+        shards = [table[site] for table in tables[1:] if len(table.get(site, ())) == len(rankings)]
+        row_counts = [[item.row_count for item in x] for x in (rankings, *shards)]
+        lengths = [[item.row_length for item in x] for x in (rankings, *shards)]
+        # A ranking within each sample has fewer rows in a shard, and one of a padded axis has the
+        # batch's length in one of its shards.
+        if row_counts[0] in row_counts[1:] and lengths[0] not in lengths[1:]:
+            boundaries[site] = [
+                total - (parts[-1] if sum(parts) == total else round(total * last_shard_fraction))
+                for total, *parts in zip(*lengths, strict=True)
+            ]
+    return boundaries
 
 
 def _list_result_shapes(reductions: Sequence[Reduction]) -> list[list[torch.Size]]:

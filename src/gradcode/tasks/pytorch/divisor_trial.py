@@ -203,7 +203,8 @@ def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) ->
     if is_inconclusive and _has_additive_structure(comparison, batches, penalties):
         structure = by_samples if has_mean_per_sample else by_counts
         checks = comparison.has_batch_dependent_weights, comparison.has_normalized_weights
-        if not any(check(batch, structure) for check in checks for batch in batches):
+        has_dependent_weights = any(check(x, structure) for check in checks for x in batches)
+        if not (has_dependent_weights or any(map(comparison.has_ranked_samples, batches))):
             return _add_checked_keys(comparison, parts, replace(structure, is_comparable=False))
     raise InputError(NOT_ADDITIVE_MESSAGE)
 

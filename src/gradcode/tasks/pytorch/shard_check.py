@@ -167,8 +167,10 @@ def _check_halves(
         needs_statistics = not is_comparable
     else:
         needs_statistics = any(list_differing_keys(x, batch.whole, structure) for x in batch.shards)
-    has_dependent_weights = comparison.has_batch_dependent_weights(batch, structure) or (
-        needs_statistics and comparison.has_normalized_weights(batch, structure)
+    has_dependent_weights = (
+        comparison.has_batch_dependent_weights(batch, structure)
+        or (needs_statistics and comparison.has_normalized_weights(batch, structure))
+        or (is_scheduled and not is_comparable and comparison.has_ranked_samples(batch))
     )
     has_known_terms = not terms or (are_counted and keys[0] == keys[1] == keys[2])
     if has_known_terms and not (is_scheduled or has_dependent_weights):

@@ -19,9 +19,13 @@ from torch.nn.modules.batchnorm import _BatchNorm
 from gradcode.errors import find_store_error
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.batch_statistics import (
+    CallSite,
+    RankingRecorder,
+    RankingTable,
     ReductionRecorder,
     ReductionTable,
     select_batch_statistics,
+    select_sample_rankings,
 )
 from gradcode.tasks.pytorch.batches import WHOLE_BATCH, PartCollator, list_tensors
 from gradcode.tasks.pytorch.divisor import (
@@ -63,7 +67,7 @@ PERTURBATION_COUNT, PERTURBATION_SIZE = 2, 1e-3
 WEIGHT_PROBE_COUNT, WEIGHT_PROBE_FACTOR = 8, 4
 NOT_ADDITIVE_ADVICE = (
     "as with RMSE, Dice, a sum, weights that are normalized by the batch, Python's max(count, 1), "
-    "or a loss that compares samples; return a sum divided by one count, such as "
+    "or a loss that compares or ranks samples; return a sum divided by one count, such as "
     f"mask.sum().clamp(min=1), {SHARD_MEAN_ADVICE}"
 )
 
@@ -184,7 +188,7 @@ class ShardComparison:
     ) -> None:
         self._runner, self._weights, self._step_count = runner, weights, step_count
         overrides = policy.overrides | ({} if keeps_noise else NOISE_OVERRIDES)
-        self._policy = replace(policy, overrides=overrides)
+        self._policy, self._noisy_policy = replace(policy, overrides=overrides), replace(policy)
         self._average_names = layout.averages
         self._is_initializing = bool(layout.initialized) and not step_count
         modules = runner.model.list_modules().values()
@@ -357,25 +361,25 @@ class ShardComparison:
         return False
 
     def _record_pass(
-        self, batch: SplitBatch, part: Part, replacements: ReductionTable
+        self, batch: SplitBatch, part: Part, recorder: ReductionRecorder, seed: int = 0
     ) -> RecordedPass:
-        with ReductionRecorder(replacements) as recorder:
-            part = part._replace(values=batch.collate_part(part.samples, 0))
-            with self._run_forward(part) as loss:
-                call_count, layer_norms = recorder.call_count, recorder.layer_norms.copy()
+        with recorder:
+            part = part._replace(values=batch.collate_part(part.samples, seed))
+            with self._run_forward(part, seed) as loss:
+                call_count, layer_digests = recorder.call_count, recorder.layer_digests.copy()
                 terms = [*map(identify_term, list_loss_terms(loss, self._policy.pass_context))]
                 weights = read_loss_weights(list_counted_terms(terms, ()), includes_trained=True)
                 state = list_state(self._runner.model) if self._average_names else {}
                 digests = [compute_state_digest(state[name]) for name in self._average_names]
-        return RecordedPass(recorder.reductions, weights, call_count, [*layer_norms, *digests])
+        return RecordedPass(recorder.reductions, weights, call_count, [*layer_digests, *digests])
 
     def _has_changed_gradient(
-        self, batch: SplitBatch, shard: Part, replacements: ReductionTable
+        self, batch: SplitBatch, part: Part, recorder: ReductionRecorder
     ) -> bool:
         gradients = []
-        for table in (replacements, {}):
-            with ReductionRecorder(table):
-                part = shard._replace(values=batch.collate_part(shard.samples, 0))
+        for mode in (recorder, ReductionRecorder({})):
+            with mode:
+                part = part._replace(values=batch.collate_part(part.samples, 0))
                 gradients.append(np.nan_to_num(self.compute_gradient(part)))
         return not self.are_gradients_close(gradients[0], gradients[1])
 
@@ -387,7 +391,7 @@ class ShardComparison:
         """
 
         def record_pass(part: Part, replacements: ReductionTable) -> RecordedPass | None:
-            return _call_or_skip(self._record_pass, batch, part, replacements)
+            return _call_or_skip(self._record_pass, batch, part, ReductionRecorder(replacements))
 
         def changes_weights(expected: RecordedPass, actual: RecordedPass) -> bool:
             tables = expected.loss_weights, actual.loss_weights
@@ -408,15 +412,57 @@ class ShardComparison:
             if actual and is_same_graph and not changes_weights(expected, actual):
                 continue
             for site, reductions in statistics.items():
+                recorder = ReductionRecorder({site: reductions})
                 if (
                     (actual := record_pass(shard, {site: reductions}))
                     and actual.call_count == expected.call_count
                     and actual.model_digests == expected.model_digests
                     and changes_weights(expected, actual)
-                    and _call_or_skip(self._has_changed_gradient, batch, shard, {site: reductions})
+                    and _call_or_skip(self._has_changed_gradient, batch, shard, recorder)
                 ):
                     return True
         return False
+
+    def _record_rankings(self, batch: SplitBatch, part: Part, seed: int = 0) -> RankingTable:
+        _call_or_skip(self._record_pass, batch, part, recorder := RankingRecorder({}), seed)
+        return recorder.rankings
+
+    def _has_random_keys(self, batch: SplitBatch, site: CallSite) -> bool:
+        """Return whether the keys depend on the seed but not on the parameters, as in a shuffle."""
+        probe = copy(self)
+        probe._policy = self._noisy_policy
+        keys, reseeded_keys = (probe._record_rankings(batch, batch.whole, x) for x in (0, 1))
+        probe._weights = self._perturb_parameters(self._weights, 1)
+        perturbed_keys = probe._record_rankings(batch, batch.whole)
+        return reseeded_keys.get(site) != keys.get(site) == perturbed_keys.get(site)
+
+    @np.errstate(all="ignore")
+    def has_ranked_samples(self, batch: SplitBatch) -> bool:
+        """Return whether the gradient depends on the ranks of one shard among the other samples.
+
+        A ranking that changes a layer's input or the carried state is the model's own.
+        """
+        record_pass = partial(_call_or_skip, self._record_pass, batch, batch.whole)
+        expected = None if self._is_initializing else record_pass(recorder := RankingRecorder({}))
+        if expected is None or not recorder.rankings:
+            return False
+
+        def changes_only_loss(create_recorder: Callable[[], RankingRecorder]) -> bool:
+            return bool(
+                (actual := record_pass(create_recorder()))
+                and actual.call_count == expected.call_count
+                and actual.model_digests == expected.model_digests
+                and _call_or_skip(self._has_changed_gradient, batch, batch.whole, create_recorder())
+            )
+
+        tables = [recorder.rankings, *(self._record_rankings(batch, x) for x in batch.shards)]
+        fraction = batch.shards[-1].sample_count / batch.whole.sample_count
+        # Keys with an offset for each sample already have one of the two orders.
+        return any(
+            all(changes_only_loss(partial(RankingRecorder, {site: indices}, x)) for x in (1, -1))
+            and not self._has_random_keys(batch, site)
+            for site, indices in select_sample_rankings(tables, fraction).items()
+        )
 
     def depends_on_metric_state(self, batch: SplitBatch) -> bool:
         """Return whether the updates of torchmetrics objects change the next pass's gradient."""
