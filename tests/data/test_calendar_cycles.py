@@ -13,6 +13,7 @@ from data.data_fixtures import (
 )
 
 from gradcode.calendars.frequency import NAMED_FREQUENCIES
+from gradcode.dataset.partial_periods import PartialPeriodEstimator
 from gradcode.dataset.windows import WindowReader, Windows
 from gradcode.tasks.forecaster.closures import add_earlier_evidence
 from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
@@ -194,6 +195,36 @@ def test_series_that_began_on_the_last_day_of_a_month_gets_a_whole_month(tmp_pat
     export_model(spec, tmp_path / "model", 20)
     run_command("predict", tmp_path / "model", "--data", table, "--output", tmp_path / "out.csv")
     assert float(read_csv(tmp_path / "out.csv")[-2]["forecast"]) == pytest.approx(3100, rel=0.3)
+
+
+def read_first_month(directory, targets, last_day):
+    """Return the last complete month of a series with targets by day. Day 731 starts a month."""
+    rows = [(name, get_date(day), 100) for name in "abc" for day in range(last_day + 1)]
+    rows += [("new", get_date(day), target) for day, target in targets.items()]
+    data = {"frequency": "month", "duplicates": "sum", "missing": "zero", "horizon": 2}
+    task = open_task(create_spec(directory, write_csv(directory / "table.csv", rows), **data))
+    [windows] = WindowReader(task.dataset, 24, 2).iterate_forecast_windows()
+    PartialPeriodEstimator(task.dataset).fill_histories(windows)
+    return windows.history[-1, -1]
+
+
+@pytest.mark.parametrize("last_day", [731, 733, 738, 745])
+@pytest.mark.parametrize(("interval", "last_target"), [(7, 100), (28, 100), (28, 190)])
+def test_shipment_early_in_a_month_does_not_replace_a_whole_first_month(
+    tmp_path, interval, last_target, last_day
+):
+    targets = dict.fromkeys(range(703, last_day + 1, interval), 100) | {731: last_target}
+    assert read_first_month(tmp_path, targets, last_day) == 100 * 28 // interval
+
+
+def test_estimate_of_a_first_month_is_at_most_twice_the_known_sum(tmp_path):
+    assert read_first_month(tmp_path, {724: 100, 731: 250}, 731) == 500
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset stores no first day")
+def test_series_that_began_five_days_ago_in_the_last_month_gets_a_whole_month(tmp_path):
+    targets = dict.fromkeys(range(728, 733), 100)
+    assert read_first_month(tmp_path, targets, 732) == pytest.approx(3100, rel=0.3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baseline's season is the day")

@@ -7,7 +7,8 @@ import numpy as np
 from gradcode.dataset.reader import PANEL_SIZE, Dataset, Panel
 from gradcode.dataset.windows import Windows
 
-MAX_LAUNCH_RATIO = 2  # Of a series' second period over a first one that counts as whole.
+MAX_LAUNCH_RATIO = 2  # Of a series' incomplete second period over a first one that counts as whole.
+MAX_LAUNCH_SCALE = 2  # Of that second period, which may consist of a single shipment.
 
 
 class PartialPeriodEstimator:
@@ -43,7 +44,7 @@ class PartialPeriodEstimator:
                 windows.history[sample, -1] = self._scale * target
                 count += 1
             elif panel.header.starts[row] == self._index - 1:  # Its first period may be partial.
-                estimate = self._scale * self._read_targets(panel, self._index)[row]
-                if estimate > MAX_LAUNCH_RATIO * windows.history[sample, -1] >= 0:
-                    windows.history[sample, -1] = estimate
+                target = self._read_targets(panel, self._index)[row]
+                if target > MAX_LAUNCH_RATIO * windows.history[sample, -1] >= 0:
+                    windows.history[sample, -1] = min(self._scale, MAX_LAUNCH_SCALE) * target
         return count
