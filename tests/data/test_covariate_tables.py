@@ -1,7 +1,9 @@
 """The tables of data.covariate_paths are joined by time, and by series or a static column."""
 
 import random
-from datetime import datetime, timedelta
+from contextlib import nullcontext
+from datetime import UTC, datetime, timedelta
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -97,6 +99,54 @@ def test_holiday_on_a_weekend_does_not_move_to_a_business_day(tmp_path):
     history = build_rows("a", [day for day in range(60) if day % 7 < 5])
     dataset = join_table(tmp_path, [(get_date(5), 1), (get_date(8), 2)], ("ds", "x"), history)
     assert read_column(dataset, 4, 7).tolist() == [[0, 0, 2]]
+
+
+def list_weekly_rows(weekday, shifted_weekday):
+    """The third week has its row on shifted_weekday. Day 0 is a Monday."""
+    days = [7 * week + (shifted_weekday if week == 2 else weekday) for week in range(30)]
+    return build_rows("a", days)
+
+
+def test_date_between_shifted_weekly_rows_needs_a_frequency(tmp_path):
+    history, rows = list_weekly_rows(4, 3), [(get_date(7 * week), week) for week in range(30)]
+    with pytest.raises(InputError, match=r"2024-01-01 lies between.*data\.frequency"):
+        join_table(tmp_path, rows, ("ds", "x"), history)
+    dataset = join_table(tmp_path, rows, ("ds", "x"), history, frequency="week")
+    assert read_column(dataset, 0, 4).tolist() == [[0, 1, 2, 3]]
+
+
+@pytest.mark.parametrize(
+    ("weekdays", "table_weekdays"), [((4, 3), [4]), ((4, 3), [3]), ((0, 1), range(7))]
+)
+def test_shifted_weekly_rows_accept_their_weekdays_or_calendar_weeks(
+    tmp_path, weekdays, table_weekdays
+):
+    rows = [(get_date(7 * week + day), week) for week in range(30) for day in table_weekdays]
+    dataset = join_table(tmp_path, rows, ("ds", "x"), list_weekly_rows(*weekdays))
+    assert read_column(dataset, 0, 4).tolist() == [[0, 1, 2, 3]]
+
+
+def test_start_of_a_quarter_is_refused_for_its_last_business_days(tmp_path):
+    starts = np.arange("2015-01", "2025-04", 3, "datetime64[M]").astype("datetime64[D]")
+    days = np.busday_offset(starts[1:] - 1, 0, "backward")
+    history = [("a", day, 1) for day in days]
+    with pytest.raises(InputError, match="2015-01-01 lies between"):
+        join_table(tmp_path, [(day, 1) for day in starts], ("ds", "x"), history)
+    rows = [(day, index) for index, day in enumerate(days)]
+    assert read_column(join_table(tmp_path, rows, ("ds", "x"), history), 0, 3).tolist() == [
+        [0, 1, 2]
+    ]
+
+
+@pytest.mark.parametrize("day", [1, 20])
+def test_date_is_refused_if_utc_moves_monthly_rows_to_the_previous_month(tmp_path, day):
+    zone = ZoneInfo("Europe/Berlin")
+    times = [datetime(2020 + i // 12, i % 12 + 1, day, tzinfo=zone) for i in range(40)]
+    history = [("a", time.astimezone(UTC).isoformat(), 1) for time in times]
+    rows = [(time.date(), index) for index, time in enumerate(times)]
+    with pytest.raises(InputError, match="local times in UTC") if day == 1 else nullcontext():
+        dataset = join_table(tmp_path, rows, ("ds", "x"), history)
+        assert read_column(dataset, 0, 3).tolist() == [[0, 1, 2]]
 
 
 def test_days_are_averaged_over_a_declared_week(tmp_path):

@@ -150,6 +150,15 @@ class TimeConverter:
             local = self._undo_clock_changes(local, 0)
         return are_midnights(local)
 
+    def _has_period_end_rows(self) -> bool:
+        """Return whether the date after a row's own may lie in another period."""
+        frequency, times = self.frequency, get_clock_times(self.history_timestamps)
+        if frequency.unit != "month":
+            return self._has_whole_days and bool(frequency.has_shifts)
+        return bool(
+            (frequency.compute_periods(times + DAY) > frequency.compute_periods(times)).any()
+        )
+
     def _check_history_dates(self, date: int) -> None:
         """Refuse a date if the history has evenings in UTC that follow another zone's clock."""
         is_utc = len(self._offsets) > 0 and not self._offsets.any()
@@ -165,10 +174,10 @@ class TimeConverter:
     def convert_to_step_times(self, timestamps: IntegerArray, are_dates: bool) -> IntegerArray:
         """Like convert_timestamps, but only the date counts if the time steps are whole days."""
         times, start = self.convert_timestamps(timestamps), self.frequency.offset % DAY
+        if are_dates and len(times) and not (times % DAY).any() and self._has_period_end_rows():
+            self._check_history_dates(int(timestamps[0]))
         if not (self._has_whole_days and len(times)):
             return times
-        if are_dates and not (times % DAY).any() and self.frequency.has_shifts:
-            self._check_history_dates(int(timestamps[0]))
         if not (self.frequency.has_shifts and (self._times_of_day < start).any()):
             return times - times % DAY + start
         # The history's rows lie on both sides of midnight. A date is in the period of its noon.

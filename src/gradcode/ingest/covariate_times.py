@@ -5,9 +5,10 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradcode.calendars.calendar_inference import TimestampError
-from gradcode.calendars.frequency import DAY, HOUR, WEEK, IntegerArray
+from gradcode.calendars.frequency import DAY, HOUR, NAMED_FREQUENCIES, WEEK, Frequency, IntegerArray
 from gradcode.calendars.substeps import (
     compute_period_starts,
     get_max_period_length,
@@ -86,14 +87,32 @@ class TableTimes:
         self.times = converter.convert_timestamps(timestamps)  # On the history's clock.
         if self._has_days and not are_dates:
             self._offsets += self.times % DAY
-        if self._is_long and frequency.step > 1 and not (is_declared or frequency.has_shifts):
-            is_inside = frequency.compute_times(self._starts) != self._step_times
+        if self._is_long and frequency.step > 1 and not is_declared:
+            is_inside = self._find_times_between_rows()
             if is_inside.any():
                 raise TimestampError(
                     timestamps[is_inside.argmax()],
                     "lies between two times of the history, which may be the starts or the ends "
                     "of their periods; use the history's times, or set data.frequency",
                 )
+
+    def _find_times_between_rows(self) -> np.ndarray:
+        """Return whether each time may belong to the history's previous row or to its next."""
+        frequency, times = self._frequency, self._step_times
+        if not frequency.has_shifts:
+            return np.asarray(frequency.compute_times(self._starts) != times)
+        # An inferred period starts at the earliest weekday or month that has a row.
+        is_monthly = frequency.unit == "month"
+        offset = frequency.offset - (0 if is_monthly else frequency.offset % DAY)
+        grid = Frequency(frequency.unit, frequency.step, offset, frequency.day)
+        if grid in NAMED_FREQUENCIES.values():
+            return np.zeros(len(times), bool)
+        units = replace(frequency, step=1 if is_monthly else DAY)
+        phases, history_phases = (
+            units.compute_periods(part) % (frequency.step // units.step)
+            for part in (times, self._history_times)
+        )
+        return np.asarray(phases > history_phases.max())
 
     def _locate_times(self, times: IntegerArray) -> tuple[IntegerArray, IntegerArray]:
         """Return the period of each time, and its offset in a period of the greatest length."""
