@@ -7,6 +7,7 @@ import shutil
 import tempfile
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -27,7 +28,9 @@ from gradcode.storage.replica import LeadershipLost
 from gradcode.storage.rules import RetentionRules
 from gradcode.storage.service import FAILED_TASK_BACKOFF_S
 from gradcode.storage.space import (
+    ETCD_LOG_BYTES,
     MIN_FREE_BYTES,
+    MIN_UNALLOCATED_BYTES,
     RESERVE_FILE,
     RESERVE_FILE_BYTES,
     DiskFull,
@@ -350,20 +353,42 @@ def test_outage_of_the_peers_releases_one_step_to_a_program_that_keeps_writing(d
     assert [measure_reserve_after_outage(50) for _ in range(3)] == [48, 32, 32]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="etcd restarts while another program fills the disk"
+@pytest.mark.parametrize(
+    ("log_sizes", "has_next_log"),
+    [
+        ({}, False),  # A start has failed while another program filled the disk.
+        ({"0.tmp": 20 << 20}, False),  # A preallocation has failed.
+        ({"0.tmp": ETCD_LOG_BYTES}, True),
+        ({"1.tmp": ETCD_LOG_BYTES}, True),  # After an odd number of log rotations.
+    ],
 )
-def test_member_is_not_restarted_while_a_program_takes_each_freed_byte(disk):
-    """A start of etcd appears to free its preallocated log, which the program then takes too."""
-    disk.writes = True
-    membership = AsyncMock(_store=Mock(space=disk.space), _restart_count=0, _restarted_at=0.0)
-    membership._process = Mock()
-    membership._open_ledger = Mock()
-    membership.start = partial(Membership.start, membership)
-    with suppress(DiskFull):
-        asyncio.run(Membership._check_member_fits(membership))
-        asyncio.run(Membership._restart_member(membership))
-    membership._process.start.assert_not_called()
+def test_start_of_etcd_leaves_the_released_step_free(
+    disk, tmp_path, monkeypatch, log_sizes, has_next_log
+):
+    (wal_directory := tmp_path / "etcd/data/member/wal").mkdir(parents=True)
+    next_path, measure_disk_usage = wal_directory / "0.tmp", shutil.disk_usage
+    for name, size in log_sizes.items():
+        with (wal_directory / name).open("wb") as file:
+            file.truncate(size)
+
+    def measure_free_bytes():
+        log_bytes = sum_file_sizes(filter(Path.is_file, wal_directory.iterdir()))
+        return measure_disk_usage("").free + sum(log_sizes.values()) - log_bytes
+
+    def preallocate_next_log(*_):
+        """Like etcd on ext4, where a failed fallocate keeps its blocks."""
+        with suppress(IsADirectoryError), next_path.open("ab") as file:
+            file.truncate(min(file.tell() + measure_free_bytes(), ETCD_LOG_BYTES))
+
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=measure_free_bytes()))
+    membership = Mock(_store=Mock(space=disk.space), _process=Mock(start=preallocate_next_log))
+    for _ in range(2):
+        asyncio.run(Membership.start(membership, MIN_UNALLOCATED_BYTES))
+        assert measure_free_bytes() >= 16 << 20
+        assert next_path.is_file() == has_next_log
+    disk.capacity += ETCD_LOG_BYTES
+    asyncio.run(Membership.start(membership, MIN_UNALLOCATED_BYTES))
+    assert next_path.stat().st_size == ETCD_LOG_BYTES
 
 
 def test_reads_leave_two_steps_of_the_reserve(disk):

@@ -15,6 +15,7 @@ from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.files import FileStore, create_directory
 
 ETCD_DIRECTORY = "etcd"
+WAL_DIRECTORY = f"{ETCD_DIRECTORY}/data/member/wal"
 MAX_LOG_SIZE = 16 << 20
 MAX_CAUSE_LENGTH = 400
 EXIT_PREFIX = "etcd exited with"
@@ -91,7 +92,7 @@ class EtcdProcess:
         """Return whether a member exists, and was created for the current peer addresses."""
         if self._peers_path.exists() and self._peers_path.read_text() != self._initial_cluster:
             return False
-        return any((self._directory / "data" / "member" / "wal").glob("*.wal"))
+        return any((self._data_directory / WAL_DIRECTORY).glob("*.wal"))
 
     def describe_exit(self) -> str:
         """Return the exit status of the process and its last error, or "" unless it has exited."""

@@ -194,6 +194,7 @@ class Membership:
         """
         if self._store.state.generation and self._process.can_resume():
             await asyncio.to_thread(self._store.space.release_reserve, required_bytes)
+            await asyncio.to_thread(self._store.space.prepare_resumed_member)
             self._process.start(self._store.state.generation, "existing")
             self._open_ledger()
         else:

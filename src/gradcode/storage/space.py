@@ -17,10 +17,11 @@ from pathlib import Path
 
 from gradcode.common.formatting import format_bytes
 from gradcode.common.hashing import Buffer
-from gradcode.storage.etcd_process import ETCD_DIRECTORY
+from gradcode.storage.etcd_process import ETCD_DIRECTORY, WAL_DIRECTORY
 from gradcode.storage.files import sum_file_sizes
 
 RESERVE_FILE = f"{ETCD_DIRECTORY}/reserve"  # It is deleted with the member, for the next one.
+NEXT_LOG_FILE = f"{WAL_DIRECTORY}/0.tmp"  # Each start of etcd preallocates it.
 ETCD_LOG_BYTES = 64 * 10**6
 ETCD_BYTES = 2 * ETCD_LOG_BYTES  # A new member preallocates its log file and the next one.
 MIN_FREE_BYTES = 160 << 20  # Including the reserve file.
@@ -217,6 +218,25 @@ class DiskSpace:
         """
         if self._get_free_bytes() < ETCD_BYTES + MIN_UNALLOCATED_BYTES:
             self._grow_reserve(ETCD_LOG_BYTES + RESERVE_STEP_BYTES)
+
+    def prepare_resumed_member(self) -> None:
+        """Prevent a preallocation of NEXT_LOG_FILE that cannot succeed. etcd must not be running.
+
+        On ext4, the failed call would keep every free block. With a directory at that path, etcd
+        runs as after that failure: until its current log file is full. This blocks.
+        """
+        next_path = self._directory / NEXT_LOG_FILE
+        if next_path.is_dir():
+            next_path.rmdir()
+        if sum_file_sizes([next_path]) >= ETCD_LOG_BYTES:
+            return
+        unused_paths = list(next_path.parent.glob("*.tmp"))  # Each log rotation changes the name.
+        available_bytes = self._get_free_bytes() + sum_file_sizes(unused_paths)
+        for path in unused_paths:
+            path.unlink()
+        if available_bytes < ETCD_LOG_BYTES:
+            with suppress(OSError):
+                next_path.mkdir()
 
     def _grow_reserve(self, kept_bytes: int) -> None:
         with self._reserve_lock:
