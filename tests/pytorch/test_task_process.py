@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import os
+import pickle
 import random
 import subprocess
 import sys
@@ -426,3 +427,34 @@ def test_trial_export_reads_the_inputs_of_an_export_and_writes_no_file(tmp_path)
                 task.export(task.create_weights(), directory)
         assert any(directory.iterdir()) == (name == "export")
     assert digests["trial"] == digests["export"]
+
+
+EXITING_CLIENT = """
+import atexit, pickle, sys, time
+from gradcode.errors import GradcodeError
+
+def call_after_finalizers():  # Like a daemon thread whose call the exit has interrupted.
+    try:
+        task.describe_machine()
+    except GradcodeError as error:
+        print(error)
+
+atexit.register(call_after_finalizers)
+
+from gradcode.stores.blobs import open_input_reader
+from gradcode.tasks.task_process import ProcessTask
+
+spec = pickle.load(sys.stdin.buffer)
+task = ProcessTask(spec, open_input_reader(spec.inputs))
+task.describe_machine()
+task._process.kill_group()
+while task._process.get_exit_status() is None:
+    time.sleep(0.01)
+"""
+
+
+def test_no_model_process_starts_during_the_exit_of_its_parent(job):
+    command = [sys.executable, "-c", EXITING_CLIENT]
+    result = subprocess.run(command, input=pickle.dumps(job.spec), capture_output=True, check=True)
+    assert result.stderr == b""
+    assert result.stdout.decode() == f"job {job.spec.job_id} has ended\n"

@@ -117,14 +117,14 @@ class ProcessTask:
     def __init__(self, spec: JobSpec, read_blob: BlobReader) -> None:
         self._spec, self._read_blob = spec, read_blob
         self._descriptor = create_memory_file("task vectors")
-        weakref.finalize(self, os.close, self._descriptor)
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
         os.ftruncate(self._descriptor, SHARED_VECTOR_COUNT * 4 * spec.inputs.parameter_count)
         vectors = map_memory(self._descriptor).view(np.float32).reshape(SHARED_VECTOR_COUNT, -1)
         self._weights, self._gradient, self._evaluated_weights = vectors
         self._gradient_lock, self._evaluation_lock = threading.Lock(), threading.Lock()
         self._process_lock = threading.Lock()
         self._process: TaskProcess | None = None
-        self._is_closed = False
+        self._closed = threading.Event()
         self._last_gradient = threading.local()
         self._checks: dict[str, str] = {}  # A restarted process must match these.
         self._evaluation_task: ProcessTask | None = None  # See isolate_evaluation.
@@ -132,7 +132,7 @@ class ProcessTask:
 
     def close(self) -> None:
         """Kill the process, so that pending and later calls raise. This does not wait."""
-        self._is_closed = True
+        self._closed.set()
         self.kill_process()
         with self._isolation_lock:
             if self._evaluation_task:
@@ -148,7 +148,7 @@ class ProcessTask:
         Return has_evaluation_process. Other calls continue in a new process. This does not wait.
         """
         with self._isolation_lock:
-            is_running = self._evaluation_lock.locked() and not self._is_closed
+            is_running = self._evaluation_lock.locked() and not self._closed.is_set()
             if is_running and not self._evaluation_task:
                 task = ProcessTask(self._spec, self._read_blob)
                 task._checks |= self._checks
@@ -164,12 +164,14 @@ class ProcessTask:
 
     def _start_load(self) -> tuple[TaskProcess, Future[Any]]:
         with self._process_lock:
-            if self._is_closed:
+            if self._closed.is_set():
                 raise GradcodeError(f"job {self._spec.job_id} has ended")
             process = self._process
             if process is None or process.get_exit_status() is not None:
                 process = self._process = TaskProcess(self._descriptor, self._read_blob)
                 weakref.finalize(self, process.kill_group)
+                # An exit runs this one first, so that no daemon thread replaces the process.
+                weakref.finalize(self, self._closed.set)
             if process.load is None or (process.load.done() and process.load.exception()):
                 arguments = (get_thread_count(), self._spec, VERSION, self._checks.copy())
                 process.load = process.channel.start_call("load_task", *arguments)[1]
