@@ -413,8 +413,7 @@ def test_revision_of_a_part_of_a_summed_week_is_refused(tmp_path, days, last_tar
         tmp_path / "dataset",
     )
     prepare_table(first, location, frequency="week", duplicates="sum", future_columns=("x",))
-    if period == "2024-03-11":  # Later releases record the planned rows of the current week.
-        convert_to_release_0_4_0(location)
+    convert_to_release_0_4_0(location)  # Later releases record the planned rows.
     revision = write_nightly_table(tmp_path / "2.csv", days, last_target_day, 0)
     with pytest.raises(InputError, match=f"'x' = .* {period}.*data.covariate_paths"):
         run_command("prepare", revision, location, "--append")

@@ -42,8 +42,8 @@ def location(tmp_path):
     return tmp_path / "dataset"
 
 
-def count_promotion_days(location):
-    means = read_column(find_dataset(str(location)), 10, 11)[:, 0]
+def count_promotion_days(location, week=10):
+    means = read_column(find_dataset(str(location)), week, week + 1)[:, 0]
     return pytest.approx((7 * means).tolist())
 
 
@@ -122,13 +122,23 @@ def test_nightly_plans_give_the_dataset_of_the_latest_rows(tmp_path, seed, frequ
         assert find_dataset(str(location)).digest == expected.digest, last_day
 
 
-def test_planned_row_beside_a_skipped_file_replaces_only_its_day(location, tmp_path):
+@pytest.mark.parametrize("has_records", [True, False])
+def test_planned_row_beside_a_skipped_file_replaces_only_its_day(
+    location, tmp_path, monkeypatch, has_records
+):
+    if not has_records:  # The limit admits only the current week.
+        monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", 14)
     write_days(tmp_path / "tables/1.csv", "a", [], [74])
     run_command("prepare", tmp_path / "tables", location, "--append")
     assert count_promotion_days(location) == [2, 3]
     write_days(tmp_path / "tables/2.csv", "a", [], [81], [81])
-    with pytest.raises(InputError, match="only the mean of that period"):
+    with (
+        nullcontext()
+        if has_records
+        else pytest.raises(InputError, match="only the mean of that period")
+    ):
         run_command("prepare", tmp_path / "tables", location, "--append")
+    assert count_promotion_days(location, 11) == [int(has_records), 0]
 
 
 @pytest.mark.parametrize("has_records", [True, False])
@@ -142,7 +152,7 @@ def test_first_target_of_a_series_may_follow_the_first_day_of_its_planned_week(
     for day in range(70, 77):
         table = write_days(tmp_path / f"{day}.csv", "ab" if day > 70 else "a", [day], [], [71, 74])
         run_command("prepare", table, location, "--append")
-    assert read_column(find_dataset(str(location)), 10, 11)[:, 0] == pytest.approx([2 / 7, 2 / 6])
+    assert count_promotion_days(location) == [2, 2 if has_records else 7 * 2 / 6]
 
 
 @pytest.mark.parametrize(("limit", "has_records"), [(14, True), (13, False)])
@@ -158,6 +168,7 @@ def test_period_with_too_many_values_has_no_records_and_keeps_the_refusal(
     assert count_promotion_days(location) == [0 if has_records else 1, 1]
 
 
+@pytest.mark.parametrize("has_records", [True, False])
 @pytest.mark.parametrize(
     ("stored_days", "file_name", "new_days", "is_accepted"),
     [
@@ -167,8 +178,11 @@ def test_period_with_too_many_values_has_no_records_and_keeps_the_refusal(
     ],
 )
 def test_only_a_complete_plan_replaces_a_mean_beside_the_skipped_plan_of_another_series(
-    tmp_path, stored_days, file_name, new_days, is_accepted
+    tmp_path, monkeypatch, stored_days, file_name, new_days, is_accepted, has_records
 ):
+    if not has_records:
+        monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", 0)
+    is_accepted |= has_records  # The records give the exact mean of any plan.
     (tables := tmp_path / "tables").mkdir()
     write_days(tables / "history.csv", "ab", range(70), [])
     write_days(tables / "plan-a.csv", "a", [], range(70, 76), [71])
@@ -178,7 +192,7 @@ def test_only_a_complete_plan_replaces_a_mean_beside_the_skipped_plan_of_another
     with nullcontext() if is_accepted else pytest.raises(InputError, match="only the mean"):
         run_command("prepare", tables, location, "--append")
     means = read_column(find_dataset(str(location)), 10, 11)[:, 0]
-    assert means == pytest.approx([1 / 6, 1 / 5 if is_accepted else 0])
+    assert means == pytest.approx([1 / 6, is_accepted / len({*stored_days, *new_days})])
 
 
 def test_rows_of_one_series_and_day_count_once_in_the_limit_of_the_records(tmp_path, monkeypatch):
@@ -189,22 +203,88 @@ def test_rows_of_one_series_and_day_count_once_in_the_limit_of_the_records(tmp_p
     assert count_promotion_days(location) == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An idle series has no record")
 def test_plan_is_appended_while_a_series_has_no_target_in_the_current_week(tmp_path):
     history = write_days(tmp_path / "history.csv", "ab", range(70), range(70, 84), [74])
     prepare_table(history, location := tmp_path / "dataset", **WEEKLY_SUMS)
     run_command("prepare", write_days(tmp_path / "today.csv", "a", [70], []), location, "--append")
     plan = write_days(tmp_path / "plan.csv", "ab", [], range(71, 84), [74])
     assert main(["prepare", str(plan), str(location), "--append"]) == 0
+    assert count_promotion_days(location) == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An unplanned week has no records")
 def test_plan_can_follow_a_history_that_ends_within_a_week(tmp_path):
     table = write_days(tmp_path / "history.csv", "ab", range(72), [])
     prepare_table(table, location := tmp_path / "dataset", **WEEKLY_SUMS)
     table = write_days(tmp_path / "plan.csv", "ab", [], range(72, 84), [74])
     assert main(["prepare", str(table), str(location), "--append"]) == 0
     assert count_promotion_days(location) == [1, 1]
+
+
+def test_depots_add_their_plans_and_targets_to_an_unplanned_week(tmp_path):
+    table = write_days(tmp_path / "history.csv", "ab", [*range(72), 70, 71], [])
+    prepare_table(table, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    for index, rows in enumerate([("a", [], [72, 73]), ("b", [72], []), ("b", [], [73])]):
+        table = write_days(tmp_path / f"{index}.csv", *rows, [72, 73])
+        run_command("prepare", table, location, "--append")
+    assert count_promotion_days(location) == [7 * 2 / 6] * 2
+
+
+def test_corrected_target_keeps_the_plan_of_the_rest_of_its_week(location, tmp_path):
+    table = write_days(tmp_path / "1.csv", "a", [70], [], [70])
+    run_command("prepare", table, location, "--append", "--set=data.overlap=replace")
+    assert count_promotion_days(location) == [4, 3]
+    run_command("prepare", table, location, "--append", "--replace")
+    assert count_promotion_days(location) == [7, 3]
+
+
+@pytest.mark.parametrize("has_records", [True, False])
+@pytest.mark.parametrize(
+    ("day", "other_rows"), [(79, ([], range(77, 84))), (77, ([], [])), (79, ([77], []))]
+)
+def test_one_planned_day_does_not_become_the_mean_of_its_week(
+    location, tmp_path, has_records, day, other_rows
+):
+    if not has_records:
+        convert_to_release_0_4_0(location)
+    (tables := tmp_path / "new").mkdir()
+    write_days(tables / "a.csv", "a", *other_rows)
+    write_days(tables / "b.csv", "b", [], [day], [day])
+    with nullcontext() if has_records else pytest.raises(InputError, match="only the mean"):
+        run_command("prepare", tables, location, "--append")
+    assert count_promotion_days(location, 11) == [0, int(has_records)]
+
+
+NO_RECORDS = pytest.param(
+    False,
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="The cell has only a mean"),
+)
+
+
+@pytest.mark.parametrize("has_records", [True, NO_RECORDS])
+def test_first_target_of_a_week_keeps_the_plan_of_a_skipped_file(tmp_path, has_records):
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "history.csv", "ab", range(70), [])
+    write_days(tables / "plan.csv", "ab", [], range(70, 84), range(71, 77))
+    prepare_table(tables, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    if not has_records:
+        convert_to_release_0_4_0(location)
+    write_days(tables / "monday.csv", "ab", [70], [])
+    run_command("prepare", tables, location, "--append")
+    assert count_promotion_days(location) == [6, 6]
+
+
+@pytest.mark.parametrize("has_records", [True, NO_RECORDS])
+def test_second_half_of_a_plan_does_not_replace_the_first(tmp_path, has_records):
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "history.csv", "ab", range(70), [])
+    write_days(tables / "plan-a.csv", "a", [], range(77, 84))
+    write_days(tables / "plan-b.csv", "b", [], range(77, 80), range(77, 80))
+    prepare_table(tables, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    if not has_records:
+        convert_to_release_0_4_0(location)
+    write_days(tables / "plan-b.csv", "b", [], range(80, 84))
+    assert main(["prepare", str(tables), str(location), "--append"]) == 0
+    assert count_promotion_days(location, 11) == [0, 3]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A large period has no records")
@@ -215,3 +295,14 @@ def test_unchanged_plan_above_the_limit_of_the_records_can_be_appended(
     table = write_days(tmp_path / "1.csv", "ab", [71], range(72, 84), range(72, 75))
     assert main(["prepare", str(table), str(location), "--append"]) == 0
     assert count_promotion_days(location) == [3, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Skipped files replace no plan")
+def test_extended_plan_keeps_the_actual_values_of_a_skipped_file(tmp_path):
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "history.csv", "ab", range(77), [], range(70, 77))
+    write_days(tables / "plan.csv", "ab", [], range(70, 84))
+    prepare_table(tables, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    write_days(tables / "plan.csv", "ab", [], range(70, 91))
+    run_command("prepare", tables, location, "--append")
+    assert count_promotion_days(location) == [7, 7]

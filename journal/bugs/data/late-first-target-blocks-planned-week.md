@@ -5,4 +5,4 @@
 - **Cause:** the check for partial revisions also applied to a cell without a stored target, whose mean the first row with a target replaces on Monday.
 - **Fix:** such a row replaces that mean on any day of the period.
 - **Test:** `tests/data/test_planned_rows.py::test_first_target_of_a_series_may_follow_the_first_day_of_its_planned_week`.
-- **Cost:** as on Monday and in release 0.4.0, the series' plan for the rest of that period goes unless the table restates it.
+- **Cost:** in a cell without a record, as in release 0.4.0, the series' plan for the rest of that period goes unless the table restates it.

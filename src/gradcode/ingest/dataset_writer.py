@@ -80,6 +80,7 @@ class WritePlan(Struct, frozen=True):
     # other series. There, a plan replaces a mean that has no more values than it.
     unshared_indices: list[int] = []
     tracked_periods: dict[int, TrackedPeriod] = {}  # By time index.
+    stored_time_counts: dict[int, int] = {}  # From count_stored_times.
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -152,6 +153,7 @@ class PartWriter:
             plan.records_replacements,
             plan.tracked_periods,
             plan.unshared_indices,
+            plan.stored_time_counts,
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]

@@ -36,6 +36,8 @@ from gradcode.ingest.planned_rows import (
     group_rows,
     has_revised_plan,
     merge_rows,
+    omit_superseded_rows,
+    remove_actual_rows,
 )
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
@@ -84,6 +86,7 @@ class WriteSettings(Struct, frozen=True):
     records_replacements: bool = False  # In GroupWriter.replaced_spans.
     tracked_periods: dict[int, TrackedPeriod] = {}
     unshared_indices: list[int] = []  # As in WritePlan.
+    stored_time_counts: dict[int, int] = {}  # From count_stored_times.
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -242,21 +245,44 @@ class GroupWriter:
                 )
             targets[is_cleared] = 0
 
+    def _clear_unreplaced_plans(self, planes: Planes, old_planes: Planes, start: int) -> None:
+        """A restoration keeps the stored means outside restored_spans, unless it has a target."""
+        spans, frequency = self._settings.overlap.restored_spans, self._settings.frequency
+        times = frequency.compute_times(start + np.arange(planes.shape[2]))
+        bounds = np.array([spans.get(series_id, (1, 0)) for series_id in self._group.ids], np.int64)
+        is_kept = np.isnan(planes[0]) & ((times < bounds[:, :1]) | (times > bounds[:, 1:]))
+        planes[is_kept & ~np.isnan(old_planes)] = np.nan
+
+    def _match_incomplete_plans(
+        self, planes: Planes, old_planes: Planes, time_counts: int | list[int]
+    ) -> np.ndarray:
+        """Return, by future column, whether a cell has no new target and too few planned values."""
+        count_planes = slice(self._layout.channel_count, 2 * self._layout.channel_count - 1)
+        min_counts = np.minimum(old_planes[count_planes], time_counts)
+        return np.asarray(np.isnan(planes[0]) & (planes[count_planes] < min_counts))
+
     def _check_partial_revisions(self, planes: Planes, old_planes: Planes, start: int) -> None:
-        length = planes.shape[2]
-        offsets = [i - start for i in self._settings.revised_indices if 0 <= i - start < length]
+        settings, length = self._settings, planes.shape[2]
+        indices = sorted({*settings.revised_indices, *settings.stored_time_counts})
+        if not (offsets := [index - start for index in indices if 0 <= index - start < length]):
+            return
         new, old = (
             self._layout.compute_channels(p[:, :, offsets])[1:] for p in (planes, old_planes)
         )
         counts = old_planes[self._layout.channel_count :][: len(old), :, offsets]
-        limits = [self._settings.revised_indices[start + offset] for offset in offsets]
+        limits = [settings.revised_indices.get(start + offset, np.inf) for offset in offsets]
         # The first rows with a target replace the mean of a plan, on any day of the period.
         is_first = np.isnan(old_planes[0][:, offsets]) & ~np.isnan(planes[0][:, offsets])
-        is_unshared = np.isin(np.add(offsets, start), self._settings.unshared_indices)
+        is_unshared = np.isin(np.add(offsets, start), settings.unshared_indices)
         new_counts = planes[self._layout.channel_count :][: len(old), :, offsets]
         is_complete = is_unshared & (new_counts >= counts)
-        is_revised = (np.abs(new - old) > 0) & (counts > limits) & ~is_first & ~is_complete
-        if offsets and len(cells := np.argwhere(is_revised)):
+        time_counts = [settings.stored_time_counts.get(start + offset, 0) for offset in offsets]
+        is_partial = (counts > limits) & ~is_first & ~is_complete
+        is_partial |= self._match_incomplete_plans(
+            planes[:, :, offsets], old_planes[:, :, offsets], time_counts
+        )
+        is_revised = (np.abs(new - old) > 0) & is_partial
+        if len(cells := np.argwhere(is_revised)):
             column, row, position = cell = tuple(cells[0])
             name = self._settings.config.future_columns[column]
             problem = f"{name!r} = {old[cell]:g} in the dataset and {new[cell]:g} in the table for"
@@ -279,25 +305,43 @@ class GroupWriter:
         adds_rows = settings.overlap.rule not in REPLACING_RULES
         changes, has_target = self.cell_records.setdefault(index, {}), ~np.isnan(records.values[0])
         had_target, revised_ids = ~np.isnan(old[0]), set[str]()
+        has_new_target = ~np.isnan(new[0])
+        is_incomplete = self._match_incomplete_plans(
+            new, old, settings.stored_time_counts.get(index, 0)
+        )
         for column, values in enumerate(records.values[1:]):
             counts, totals = old[1 + count + column], [1 + column, 1 + count + column]
             is_partial = counts > settings.revised_indices.get(index, np.inf)
+            is_partial |= is_incomplete[column]
             is_added = adds_rows & had_target & (counts > 0)
             groups = group_rows(records.rows, records.clock_times, values, has_target)
             for row, rows in groups.items():
-                key = self._group.ids[row], column
-                stored = period.records.get(key)
-                if not (is_partial[row] or is_added[row]):  # The new mean replaces the stored one.
+                if np.isnan(new[1 + column, row]):  # See _clear_unreplaced_plans.
+                    continue
+                key, stored = (self._group.ids[row], column), None
+                if counts[row] > 0 and not settings.overlap.replaces_plans:
+                    actual_totals = (old[1 + column, row], counts[row]) if had_target[row] else None
+                    stored = period.find_record(key, actual_totals)
+                if stored and has_new_target[row] and not adds_rows:
+                    changes[key] = merged = merge_rows(remove_actual_rows(stored, rows), rows)
+                    assert merged is not None
+                    new[totals, row] = merged.compute_totals()
+                    continue
+                merged_rows = rows
+                if stored and settings.overlap.restored_spans:
+                    merged_rows = omit_superseded_rows(stored, rows)
+                merged = stored and merge_rows(stored, merged_rows)
+                if not (merged or is_partial[row] or is_added[row]):  # The new mean replaces it.
                     changes[key] = merge_rows(CellRows(), rows)
                     continue
                 if not (stored or had_target[row]) and (
-                    not np.isnan(new[0, row]) or period.is_covered(rows)
+                    has_new_target[row] or period.is_covered(rows)
                 ):
-                    stored = CellRows()
-                changes[key] = merged = stored and merge_rows(stored, rows)
+                    stored, merged = CellRows(), merge_rows(CellRows(), rows)
+                changes[key] = merged
                 if stored and merged:
                     new[totals, row], old[totals, row] = merged.compute_totals(), np.nan
-                    if settings.records_replacements and has_revised_plan(stored, rows):
+                    if settings.records_replacements and has_revised_plan(stored, merged_rows):
                         revised_ids.add(key[0])
         indices = np.full(len(revised_ids), index)
         self._record_replacements(sorted(revised_ids), indices, indices)
@@ -438,6 +482,8 @@ class GroupWriter:
             offset = slab[0][0]
             planes = self._scatter_records(records, offset, slab[-1][1] - offset)
             old_planes = self._read_old_planes(planes, offset)
+            if old_planes is not None and self._settings.overlap.restored_spans:
+                self._clear_unreplaced_plans(planes, old_planes, offset)
             for index in self._settings.tracked_periods:
                 if offset <= index < slab[-1][1] and records.clock_times is not None:
                     self._merge_planned_rows(planes, old_planes, records, index, offset)

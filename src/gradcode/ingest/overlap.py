@@ -58,6 +58,8 @@ class OverlapPlan(Struct, frozen=True):
     file_name: str = ""  # For messages: the first file that overlaps the dataset.
     is_remembered: bool = False  # The rule is the dataset's, and so may clear no sum other than 0.
     advice: str = OVERLAP_ADVICE  # For a cell that the rule "error" refuses.
+    replaces_plans: bool = False  # With --replace, no stored planned row of a new cell is kept.
+    restored_spans: dict[str, tuple[int, int]] = {}  # In a restoration, TableRecord.replaced_spans.
 
     def clip_bounds(self, start: int, stop: int) -> "OverlapPlan":
         """Return the plan for the time indices from start to stop."""

@@ -5,6 +5,8 @@ value of one of its days cannot be replaced
 (journal/bugs/forecaster/cancelled-plan-stays-in-mean.md).
 """
 
+from collections import Counter
+
 import numpy as np
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
@@ -46,3 +48,22 @@ def find_partial_revisions(
         for index in np.intersect1d(mixed, list_indices(new_targets)).tolist():
             limits[index] = int(np.count_nonzero(target_indices == index))
     return limits
+
+
+def count_stored_times(
+    stored: TimeSummary, planned_timestamps: IntegerArray, frequency: Frequency
+) -> dict[int, int]:
+    """Return the number of stored times, in any series, of each period of planned_timestamps.
+
+    A series' plan is incomplete if it has fewer values than that, and than its stored mean. Rows at
+    the start of a period stand for all of it, unless it has stored times after the last target.
+    """
+    times = np.unique(convert_to_times(stored.timestamps, frequency))
+    indices = frequency.compute_indices(times)
+    has_plan = times > convert_to_times(stored.target_timestamps, frequency).max()
+    planned = convert_to_times(planned_timestamps, frequency)
+    planned_indices = frequency.compute_indices(planned)
+    is_partial = planned != frequency.compute_times(planned_indices)
+    is_partial |= np.isin(planned_indices, indices[has_plan])
+    counts = Counter(indices[np.isin(indices, planned_indices[is_partial])].tolist())
+    return {index: count for index, count in counts.items() if count > 1}

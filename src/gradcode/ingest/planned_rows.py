@@ -1,15 +1,16 @@
-"""Keeps the planned rows behind the means of the current period, so that appends can replace them.
+"""Keeps the planned rows behind the means of the latest periods, so that appends can replace them.
 
 With data.duplicates = "sum", a cell has one sum and count of a future column. A record has the rows
 of exactly that sum. An append that cannot update a record deletes it, and a cell without one obeys
 ingest/partial_revisions.py. No I/O.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
@@ -22,6 +23,8 @@ from gradcode.calendars.timestamps import (
 )
 
 MAX_RECORDED_VALUE_COUNT = 1_000_000  # For each period. A value takes about 300 bytes of memory.
+# The record of this key has only a last_actual_time, which no row of an unrecorded cell follows.
+UNRECORDED_CELLS_KEY = ("", -1)
 
 
 class CellRows(Struct, frozen=True, array_like=True):
@@ -31,6 +34,7 @@ class CellRows(Struct, frozen=True, array_like=True):
     actual_count: int = 0
     last_actual_time: int | None = None
     planned_rows: list[tuple[int, float]] = []  # The time and the value of each other row.
+    superseded_times: list[int] = []  # Of the planned rows that rows with a target have replaced.
 
     def compute_totals(self) -> tuple[float, int]:
         """Return the sum and the count of all rows."""
@@ -47,6 +51,18 @@ class TrackedPeriod(Struct, frozen=True):
     records: dict[tuple[str, int], CellRows | None]
     stored_times: set[int]  # The clock times of the period's rows in any series, rounded down.
     resolution: int  # Of stored_times, in seconds.
+    is_future: bool = False  # After the period of the last target.
+
+    def find_record(
+        self, key: tuple[str, int], actual_totals: tuple[float, float] | None
+    ) -> CellRows | None:
+        """actual_totals are the stored sum and count of the cell, if it has a stored target."""
+        if key in self.records:
+            return self.records[key]
+        if actual_totals and (template := self.records.get(UNRECORDED_CELLS_KEY)):
+            total, count = actual_totals
+            return replace(template, actual_sum=float(total), actual_count=int(count))
+        return None
 
     def is_covered(self, rows: list[Row]) -> bool:
         """Return whether rows replace all planned rows that a series may have."""
@@ -76,12 +92,25 @@ def merge_rows(stored: CellRows, rows: list[Row]) -> CellRows | None:
     if any(time <= last_time for time in new_times for last_time in last_times):
         return None
     times = {row[0] for row in rows}
+    superseded_times = dict(stored.planned_rows).keys() & dict(actual).keys()
     return CellRows(
         stored.actual_sum + sum(value for _, value in actual),
         stored.actual_count + len(actual),
         max([*last_times, *(time for time, _ in actual)], default=None),
         sorted([*planned, *(row for row in stored.planned_rows if row[0] not in times)]),
+        sorted({*stored.superseded_times, *superseded_times}),
     )
+
+
+def remove_actual_rows(stored: CellRows, rows: list[Row]) -> CellRows:
+    """Return what remains of stored if the targets of rows replace the sum of its cell."""
+    times = {row[0] for row in rows}
+    return CellRows(planned_rows=[row for row in stored.planned_rows if row[0] not in times])
+
+
+def omit_superseded_rows(stored: CellRows, rows: list[Row]) -> list[Row]:
+    """Return rows without the planned ones that rows with a target have replaced in stored."""
+    return [row for row in rows if row[2] or row[0] not in stored.superseded_times]
 
 
 def has_revised_plan(stored: CellRows, rows: list[Row]) -> bool:
@@ -94,64 +123,96 @@ def select_periods(
     stored: CellRecords,
     stored_times: TimeSummary | None,
     times: TimeSummary,
+    planned_counts: Counter[int],
     frequency: Frequency,
     frequency_name: str | None,
 ) -> dict[int, TrackedPeriod]:
     """Return the periods whose records an append updates. times are those of the new dataset.
 
-    They are the last target's if it has later rows, and a recorded one
-    before it, in which another depot's table may still begin.
+    They are the last target's and the later ones if they have planned rows, and a recorded one
+    before them, in which another depot's table may still begin.
     """
-    all_times = convert_to_times(times.timestamps, frequency)
+    all_times = np.unique(convert_to_times(times.timestamps, frequency))
     last_time = convert_to_times(times.target_timestamps, frequency).max()
     last_index, *planned_indices = frequency.compute_indices(
         np.append(last_time, all_times[all_times > last_time])
     ).tolist()
-    records = {index: cells for index, cells in stored.items() if index >= last_index - 1}
-    if last_index in planned_indices:
-        records.setdefault(last_index, {})
-    timestamps = stored_times.timestamps if stored_times else np.zeros(0, np.int64)
-    indices, resolution = (
-        compute_time_indices(timestamps, frequency),
-        get_resolution(frequency_name),
-    )
-    return {
-        index: TrackedPeriod(
-            cells, set(get_clock_times(timestamps[indices == index]).tolist()), resolution
-        )
-        for index, cells in records.items()
+    timestamps, resolution = np.zeros(0, np.int64), get_resolution(frequency_name)
+    last_stored_time = last_time
+    if stored_times:
+        timestamps = stored_times.timestamps
+        last_stored_time = convert_to_times(stored_times.target_timestamps, frequency).max()
+    [last_stored_index] = frequency.compute_indices(np.array([last_stored_time])).tolist()
+    indices = compute_time_indices(timestamps, frequency)
+    time_counts = Counter(frequency.compute_indices(all_times).tolist())
+    # Targets that follow the whole plan of a future period replace its means.
+    selected = {
+        index
+        for index in stored
+        if index >= last_index - 1
+        and (index <= last_stored_index or index > last_index or time_counts[index] == 1)
     }
+    has_earlier_plan = planned_counts[last_index] > 0 and time_counts[last_index] > 1
+    if last_index in planned_indices or has_earlier_plan:
+        selected.add(last_index)
+    if len(set(planned_indices)) < len(planned_indices):  # The plan is finer than the periods.
+        selected.update(planned_indices)
+
+    def create_period(index: int) -> TrackedPeriod:
+        period_timestamps, records = timestamps[indices == index], stored.get(index, {})
+        clock_times = set(get_clock_times(period_timestamps).tolist())
+        has_plan = (convert_to_times(period_timestamps, frequency) > last_stored_time).any()
+        if index not in stored and clock_times and not has_plan:
+            last_actual_time = max(clock_times) + resolution - 1
+            records = {UNRECORDED_CELLS_KEY: CellRows(last_actual_time=last_actual_time)}
+        return TrackedPeriod(records, clock_times, resolution, index > last_index)
+
+    return {index: create_period(index) for index in sorted(selected)}
+
+
+def count_planned_rows(parts: Iterable[dict[int, int]], frequency: Frequency) -> Counter[int]:
+    """Return the sums of SplitSummary.planned_counts by time index."""
+    items = [item for part in parts for item in part.items()]
+    timestamps, counts = np.array(items, np.int64).reshape(-1, 2).T
+    indices, positions = np.unique(compute_time_indices(timestamps, frequency), return_inverse=True)
+    totals = np.bincount(positions, counts).astype(np.int64)
+    return Counter(dict(zip(indices.tolist(), totals.tolist(), strict=True)))
 
 
 def limit_periods(
     periods: dict[int, TrackedPeriod],
-    planned_counts: Iterable[dict[int, int]],
+    planned_counts: Counter[int],
     series_count: int,
     column_count: int,
-    frequency: Frequency,
 ) -> dict[int, TrackedPeriod]:
     """Omit the periods whose stored or appended values exceed MAX_RECORDED_VALUE_COUNT.
 
-    planned_counts are as in SplitSummary. The rows with a target count once for each series.
+    The rows with a target count once for each series. A future period shares the limit with the
+    earlier ones.
     """
-    items = [item for part in planned_counts for item in part.items()]
-    timestamps, counts = np.array(items, np.int64).reshape(-1, 2).T
-    indices = compute_time_indices(timestamps, frequency)
 
     def estimate_value_count(index: int) -> int:
         cells = filter(None, periods[index].records.values())
-        row_count = series_count + int(counts[indices == index].sum())
+        row_count = series_count + planned_counts[index]
         stored_count = sum(1 + len(cell.planned_rows) for cell in cells)
         return max(stored_count, row_count * column_count)
 
-    return {i: periods[i] for i in periods if estimate_value_count(i) <= MAX_RECORDED_VALUE_COUNT}
+    result, total_count = {}, 0
+    for index, period in sorted(periods.items()):
+        total_count += (count := estimate_value_count(index))
+        if (total_count if period.is_future else count) <= MAX_RECORDED_VALUE_COUNT:
+            result[index] = period
+    return result
 
 
 def merge_records(periods: dict[int, TrackedPeriod], changes: Iterable[CellRecords]) -> CellRecords:
     records = {index: dict(period.records) for index, period in periods.items()}
     for index, cells in (item for change in changes for item in change.items()):
         records[index].update(cells)
+    # A deleted record stays as None where UNRECORDED_CELLS_KEY would otherwise apply to its cell.
     return {
-        index: {key: cells[key] for key in sorted(cells) if cells[key]}
+        index: {
+            key: cells[key] for key in sorted(cells) if cells[key] or UNRECORDED_CELLS_KEY in cells
+        }
         for index, cells in sorted(records.items())
     }

@@ -84,8 +84,14 @@ from gradcode.ingest.overlap import (
     check_overlap_settings,
     merge_target_ranges,
 )
-from gradcode.ingest.partial_revisions import find_partial_revisions
-from gradcode.ingest.planned_rows import CellRecords, limit_periods, merge_records, select_periods
+from gradcode.ingest.partial_revisions import count_stored_times, find_partial_revisions
+from gradcode.ingest.planned_rows import (
+    CellRecords,
+    count_planned_rows,
+    limit_periods,
+    merge_records,
+    select_periods,
+)
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.shared_series import has_shared_series
 from gradcode.ingest.similar_ids import report_similar_ids
@@ -279,13 +285,13 @@ class Preparation:
         self._is_overwritten = False  # An earlier table of the night has replaced some of its rows.
         self.restores_sums = False  # self.files are only those that are to replace sums again.
         self._restoration_refusal = ""
-        unchanged_indices = set[int]()
+        self._unchanged_indices = set[int]()
         if options.night_table_keys:
             with attribute_errors_to_table(self.table_error_types):
-                unchanged_indices = self._list_unchanged_files()
+                self._unchanged_indices = self._list_unchanged_files()
         # An empty cell keeps the stored value. An append to sums skips known files itself.
         is_summed = config.duplicates == "sum"
-        self.source = TableSource(self.files, config, () if is_summed else unchanged_indices)
+        self.source = TableSource(self.files, config, () if is_summed else self._unchanged_indices)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
         self._summed_digests: dict[int, str] = {}  # AddedFile.digest by file index.
@@ -675,6 +681,7 @@ class Preparation:
             overlap = OverlapPlan("error", file_name=self._table, advice=UNSUMMED_ADVICE)
         revised: dict[int, int] = {}
         unshared: list[int] = []
+        time_counts: dict[int, int] = {}
         has_means = config.duplicates == "sum" and config.frequency and config.future_columns
         if self.base and has_means and not options.replaces_values:
             base_times, is_replacing = (
@@ -694,22 +701,32 @@ class Preparation:
                     self.source, table_splits, summary.splits, indices, frequency
                 ):
                     unshared = indices
+            planned = np.array(
+                [t for split in summary.splits for t in split.planned_counts], np.int64
+            )
+            time_counts = count_stored_times(base_times, planned, frequency)
+            cleared = range(*overlap.cleared_bounds or (0, 0))  # The table has all their rows.
+            time_counts = {index: n for index, n in time_counts.items() if index not in cleared}
         # A column of the dataset that is empty has been accepted before.
         settings = overlap, starts, is_exclusive, revised, bool(expected or self.base)
         plan = WritePlan(self.location, config, frequency, first, last, *settings)
-        plan = replace(plan, unshared_indices=unshared)
+        plan = replace(plan, unshared_indices=unshared, stored_time_counts=time_counts)
         if has_means and options.expects_appends and len(times.target_timestamps):
             records = self._read_cell_records(frequency)
             stored_times = self._read_base_times(self.base) if self.base else None
-            periods = select_periods(records, stored_times, times, frequency, config.frequency)
+            counts = count_planned_rows(
+                (split.planned_counts for split in summary.splits), frequency
+            )
+            periods = select_periods(
+                records, stored_times, times, counts, frequency, config.frequency
+            )
             stored_count = self.base.manifest.series_count if self.base else 0
             column_count = len(config.future_columns)
             # A series may have many rows a day. The group keys are a sample of the distinct ids.
             id_count = (len(summary.group_starts) + 1) * get_mean_group_size(1 + column_count)
             daily_row_count = max(summary.daily_target_counts.values(), default=0)
             series_count = max(stored_count, min(daily_row_count, id_count))
-            counts = (split.planned_counts for split in summary.splits)
-            periods = limit_periods(periods, counts, series_count, column_count, frequency)
+            periods = limit_periods(periods, counts, series_count, column_count)
             plan = replace(plan, tracked_periods=periods)
         records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
         return summary, replace(plan, records_replacements=records_replacements), times
@@ -730,7 +747,13 @@ class Preparation:
         changed_files = night_table.find_changed_files() if night_table else {}
         previous_digests = night_table.find_previous_digests() if night_table else {}
         table = SummedTable(
-            self.source, self.files, self.config, *rules, changed_files, previous_digests
+            self.source,
+            self.files,
+            self.config,
+            *rules,
+            changed_files,
+            previous_digests,
+            self._unchanged_indices,
         )
         files = added_files.list_added_files(summary, self.files)
         self._summed_digests = {index: file.digest for index, file in files.items()}
@@ -739,7 +762,9 @@ class Preparation:
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
         self._target_range = merge_target_ranges(ranges)
         if self.restores_sums:
-            overlap = table.plan_restoration(summary, stored, frequency)
+            assert self._night_table is not None
+            spans = self._night_table.record.replaced_spans
+            overlap = table.plan_restoration(summary, stored, frequency, spans)
         else:
             overlap = table.plan_overlap(summary, skipped, stored, frequency)
         summary = replace(summary, splits=splits)
@@ -748,7 +773,11 @@ class Preparation:
         elif self.base and overlap.rule in REPLACING_RULES:
             records = added_files.mark_replacing_files(records, summary, self.files)
         self._file_records = records
-        return summary, replace(overlap, is_remembered=not self._declares_overlap)
+        return summary, replace(
+            overlap,
+            is_remembered=not self._declares_overlap,
+            replaces_plans=options.replaces_values,
+        )
 
     def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
         """Return the writer of the new files. A base of another calendar or format is rewritten."""

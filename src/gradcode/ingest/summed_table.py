@@ -1,7 +1,7 @@
 """Decides which files of a table are summed, and how their sums meet the stored ones."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from itertools import groupby
 
 import numpy as np
@@ -18,6 +18,7 @@ from gradcode.dataset.manifest import Manifest, Pointer
 from gradcode.errors import InputError
 from gradcode.ingest import added_files
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
+from gradcode.ingest.group_writer import TimeSpans
 from gradcode.ingest.overlap import (
     OFFSET_ADVICE,
     REPLACING_RULES,
@@ -87,6 +88,7 @@ class SummedTable(Struct, frozen=True):
     rereads_files: bool  # Also those that the dataset has recorded.
     changed_files: Mapping[int, bool] = {}  # From NightTable.find_changed_files.
     previous_digests: Mapping[int, list[str]] = {}  # From NightTable.find_previous_digests.
+    unchanged_indices: Set[int] = frozenset()  # The files that a night does not deliver again.
 
     def _list_reverted_files(
         self, files: dict[int, AddedFile], records: list[AddedFile]
@@ -95,8 +97,6 @@ class SummedTable(Struct, frozen=True):
 
         Other bytes of the path must have been summed since, which the order of records shows.
         """
-        if self.config.overlap not in REPLACING_RULES:
-            return set()
         # These also have what `prepare` has appended from a path before any night.
         summed_files = {(record.path, record.digest) for record in records}
         path_positions = {record.path: position for position, record in enumerate(records)}
@@ -111,6 +111,7 @@ class SummedTable(Struct, frozen=True):
             index
             for index, file in files.items()
             if index in self.changed_files
+            and (self.config.overlap in REPLACING_RULES or not file.has_targets)
             and (self.changed_files[index] or (file.path, file.digest) in summed_files)
             and digest_positions.get(file.digest, -1) < find_last_position(index)
         }
@@ -126,7 +127,8 @@ class SummedTable(Struct, frozen=True):
             [] if self.rereads_files else records,
             rule,
         )
-        reverted = skipped & self._list_reverted_files(files, records)
+        reverted_indices = self._list_reverted_files(files, records)
+        reverted = skipped & reverted_indices
         skipped -= reverted
         new_records += [files[index] for index in sorted(reverted)]
         if self.rereads_files or reverted:  # A file that is summed again moves to the end.
@@ -141,6 +143,8 @@ class SummedTable(Struct, frozen=True):
         if skipped and not self.rereads_files:
             digests = {record.digest for record in records}
             skipped |= {index for index, file in covariate_files.items() if file.digest in digests}
+            skipped -= reverted_indices
+        skipped |= covariate_files.keys() & self.unchanged_indices
         paths = {file.path for file in covariate_files.values()}
         records = [record for record in records if record.has_targets or record.path not in paths]
         return skipped, [*records, *new_records, *covariate_files.values()]
@@ -191,13 +195,17 @@ class SummedTable(Struct, frozen=True):
         ]
 
     def plan_restoration(
-        self, summary: TableSummary, stored: StoredTimes | None, frequency: Frequency
+        self,
+        summary: TableSummary,
+        stored: StoredTimes | None,
+        frequency: Frequency,
+        replaced_spans: TimeSpans,
     ) -> OverlapPlan:
         """The files replace their sums again, unless their periods have gained other rows."""
         for name, table in self._list_runs(summary.splits, frequency):
             if stored and self.config.frequency:
                 self._check_periods(table, summary, stored, frequency, name)
-        return OverlapPlan()
+        return OverlapPlan(restored_spans=replaced_spans)
 
     def plan_overlap(
         self,

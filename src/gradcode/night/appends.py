@@ -9,7 +9,7 @@ from itertools import count
 from pathlib import Path
 
 from gradcode.common.atomic_files import write_atomically
-from gradcode.dataset.reader import find_dataset
+from gradcode.dataset.reader import find_dataset, read_pointer
 from gradcode.errors import ExitStatus, GradcodeError, get_exit_status
 from gradcode.night import commands
 from gradcode.night.commands import logger
@@ -109,9 +109,24 @@ class TableAppender:
     def _get_table_key(self, location: str) -> str:
         return ascii(get_location_key(location).removeprefix(self._options.temporary_directory))
 
+    def _delete_stale_marker(self, sources: NightSources) -> int:
+        """RECORDED_FILE does not apply to a dataset that has since been prepared or restored."""
+        try:
+            pointer = read_pointer(sources.dataset)
+        except GradcodeError as error:
+            logger.warning("night: %s", error)
+            return get_exit_status(error)
+        if pointer and not pointer.night_file_lists:
+            (self._state_directory / RECORDED_FILE).unlink()
+        return ExitStatus.DONE
+
     def _append_data_tables(self, sources: NightSources, claimed: list[Path]) -> int:
         """Return the status of the first fault that is not a table's, or else ExitStatus.DONE."""
         recorded_file = self._state_directory / RECORDED_FILE
+        if sources.tables and recorded_file.exists():
+            run_attempt = partial(self._delete_stale_marker, sources)
+            if marker_status := commands.retry_on_failure(self._options, "append", run_attempt):
+                return marker_status
         is_recorded = recorded_file.exists()
         keys = list(map(self._get_table_key, sources.tables))
         # URLs that differ only in their query have one key, so their order tells them apart.
