@@ -73,6 +73,8 @@ class JobRules(Struct, frozen=True, kw_only=True):
     splits_streams: bool = False  # Each shard reads IterableDataset.shard, which has other samples.
     runs_lightning_hooks: bool = True  # Such as configure_optimizers, on each node and in predict.
     clips_constant_covariates: bool = True  # A later value of a column that was constant.
+    keeps_frozen_modes: bool = True  # Also if the factory's whole model is in evaluation mode.
+    scales_after_hooks: bool = True  # A gradient hook gets the gradient of the shard's own loss.
     checks_library_models: bool = True  # Refuses an option of a library that changes the forecast.
 
     # Storage.
@@ -90,6 +92,8 @@ _RULES[5] = replace(  # Release 0.4.0.
     compares_shard_halves=False,
     zeroes_empty_tensors=False,
     runs_lightning_hooks=False,
+    keeps_frozen_modes=False,
+    scales_after_hooks=False,
     checks_library_models=False,
     clips_constant_covariates=False,
     selects_lasting_levels=False,

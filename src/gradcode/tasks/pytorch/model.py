@@ -19,6 +19,7 @@ from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.forecasting_libraries import adapt_library_training
 from gradcode.tasks.pytorch.interface import History, Training
 from gradcode.tasks.pytorch.lightning import (
+    LightningLoss,
     expand_lightning_result,
     is_lightning_training,
 )
@@ -108,6 +109,28 @@ def _overrides_mode(module: torch.nn.Module) -> bool:
     return not is_scripted and methods != [torch.nn.Module.train, torch.nn.Module.eval]
 
 
+def _list_frozen_modules(root: torch.nn.Module) -> list[torch.nn.Module]:
+    """Return the modules within each submodule that has parameters, but only frozen ones."""
+    return [
+        item
+        for module in root.modules()
+        if {parameter.requires_grad for parameter in module.parameters()} == {False}
+        for item in module.modules()
+    ]
+
+
+def _leave_evaluation_mode(training: Training, keeps_frozen_modes: bool) -> None:
+    """from_pretrained returns a model in evaluation mode, whose head a factory may replace."""
+    root, kept_modules = training.model, []
+    if keeps_frozen_modes and isinstance(training.loss, LightningLoss):
+        return  # Trainer.fit changes no mode.
+    if keeps_frozen_modes and any(item.training for item in root.modules()):
+        kept_modules = [item for item in _list_frozen_modules(root) if not item.training]
+    root.train()
+    for item in kept_modules:
+        item.training = False
+
+
 class FlatModel:
     """A model and its loss module, whose trained parameters form one vector.
 
@@ -122,7 +145,7 @@ class FlatModel:
         if rules.trains_loss_module and isinstance(loss_owner, torch.nn.Module):
             self.roots[LOSS_PREFIX] = loss_owner
         if not self.module.training:
-            self.module.train()
+            _leave_evaluation_mode(training, rules.keeps_frozen_modes)
         modules = self.list_modules().values()
         flags = [item.training for item in modules]
         self._overrides_mode = rules.calls_train_overrides and any(map(_overrides_mode, modules))
@@ -334,6 +357,22 @@ class FlatModel:
             if (array.view(np.uint32) != expected.view(np.uint32)).any():
                 return name
         return None
+
+    def _has_gradient_hooks(self) -> bool:
+        return any(
+            item._backward_hooks or item._post_accumulate_grad_hooks
+            for item in self.parameters.values()
+        ) or any(x._backward_hooks or x._backward_pre_hooks for x, _ in self._training_flags)
+
+    def run_backward(self, loss: torch.Tensor, weight: float) -> None:
+        """Set the gradients to weight times those of loss. A hook gets the unweighted ones."""
+        if not (self._rules.scales_after_hooks and self._has_gradient_hooks()):
+            (loss * weight).backward()
+            return
+        loss.backward()
+        for parameter in self.parameters.values():
+            if parameter.grad is not None:
+                parameter.grad = parameter.grad * weight
 
     def read_usage_flags(self) -> int:
         """Return GradientMetadata.used_tensors. Call this before move_gradient."""

@@ -124,7 +124,7 @@ class PassRunner:
             with self.run_forward(batch, policy) as loss:
                 divisor = prepare_divisor(loss, policy.pass_context)
                 if loss.requires_grad:  # A shard without targets may return a constant.
-                    (loss * (divisor.gradient_weight / batch_size)).backward()
+                    self.model.run_backward(loss, divisor.gradient_weight / batch_size)
                 weight = divisor.loss_weight / batch_size
                 weighted_loss = (loss.detach() * weight).item() if weight else 0.0
                 if divisor.has_penalty and abs(divisor.divisor) <= MAX_EMPTY_COUNT:

@@ -243,7 +243,7 @@ class ShardComparison:
         with self._run_forward(part, seed) as loss:
             divisor = function(loss, self._policy.pass_context)
             if loss.requires_grad:
-                (loss * divisor.gradient_weight).backward()
+                self._runner.model.run_backward(loss, divisor.gradient_weight)
             self._runner.model.move_gradient(gradient)
         return divisor
 

@@ -1,0 +1,11 @@
+# A frozen backbone returns to training mode
+
+- **Found by:** an independent test of PyTorch jobs.
+- **How it showed:** after `module.freeze(); module.head.requires_grad_(True).train()` the backbone's dropout was active, and its
+  running statistics changed. The export's loss was 6.2, against 0.02 with `Trainer.fit`, and the job exited 0.
+- **Cause:** a model in evaluation mode got a call of `train`, which suits `from_pretrained`, but resets every submodule.
+- **Fix:** a `LightningModule` keeps all its modes, as in `Trainer.fit`. In another model that has a submodule in training mode,
+  the submodules with only frozen parameters keep theirs. Stored jobs keep their rule.
+- **Rejected:** keeping all mixed modes. A new head is in training mode too, so a fine-tuned pretrained model would lose its dropout.
+- **Test:** `tests/pytorch/test_initial_modes.py`.
+- **Cost:** a new job of a `LightningModule` that the factory returns in evaluation mode no longer trains with dropout.

@@ -1,0 +1,61 @@
+"""A hook gets the gradient of its shard's own loss, as in DistributedDataParallel."""
+
+import pytest
+from pytorch.test_user_code import write_files
+from torch_jobs import compute_batch_gradient, load_task, prepare_job
+
+SOURCE = """
+import torch
+from torch import nn
+from gradcode.torch import Training
+
+def clip_gradient(gradient):
+    return gradient.clamp(-LIMIT, LIMIT)
+
+def clip_in_place(parameter):
+    parameter.grad.clamp_(-LIMIT, LIMIT)
+
+class Model(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.bias, self.layer = nn.Parameter(torch.zeros(())), nn.Identity()
+
+    def forward(self, x):
+        outputs = self.layer(self.bias * 1)
+        if HOOK == "activation" and outputs.requires_grad:
+            outputs.register_hook(clip_gradient)
+        return (outputs * x).sum() / x.ne(0).sum().clamp(min=1)
+
+def create_model():
+    model = Model()
+    if HOOK == "parameter":
+        model.bias.register_hook(clip_gradient)
+    if HOOK == "accumulation":
+        model.bias.register_post_accumulate_grad_hook(clip_in_place)
+    if HOOK == "module":
+        model.layer.register_full_backward_hook(lambda _, x, y: (clip_gradient(x[0]),))
+    return Training(model, None, [(torch.tensor(20.0 * (i % PERIOD == 0)),) for i in range(300)])
+"""
+OPEN_CASE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no API lists such hooks")
+
+
+def compute_bias_gradient(directory, hook, limit, period=1, version=1, **options):
+    source = f"HOOK, LIMIT, PERIOD = {hook!r}, {limit}, {period}\n{SOURCE}"
+    write_files(directory, {"model.py": source})
+    spec = prepare_job(directory, "create_model", file=directory / "model.py", **options)
+    return compute_batch_gradient(spec, load_task(spec), version=version)[1][0]
+
+
+@pytest.mark.parametrize(
+    "hook", ["parameter", "accumulation", "module", pytest.param("activation", marks=OPEN_CASE)]
+)
+def test_clip_has_its_own_limit(tmp_path, hook):
+    gradient = compute_bias_gradient(tmp_path, hook, 0.5, loss_reduction="shard_mean")
+    assert gradient == pytest.approx(0.5)
+
+
+@pytest.mark.parametrize(("limit", "expected"), [(0.5, 0.5), (25, 20)])
+@pytest.mark.parametrize("period", [1, 8])  # Some shards of the trial then have no target.
+def test_clip_that_treats_all_shards_equally_passes_the_checks(tmp_path, limit, expected, period):
+    gradient = compute_bias_gradient(tmp_path, "parameter", limit, period, version=4)
+    assert gradient == pytest.approx(expected)
