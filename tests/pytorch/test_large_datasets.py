@@ -235,6 +235,12 @@ def test_resume_compares_the_batches_that_a_validation_reads(tmp_path, validatio
     assert "validation dataset has other samples" in str(describe_change(spec))
 
 
+def test_validation_stream_may_wrap_an_iterator(tmp_path):
+    specs = [prepare_datasets(tmp_path, f"rows, Stream({x}(range(500)))") for x in ("iter", "list")]
+    actual, expected = (task.evaluate(task.create_weights()) for task in map(load_task, specs))
+    assert actual == expected
+
+
 def test_validation_set_may_list_a_file_that_is_not_shipped(tmp_path):
     (tmp_path / "README").touch()
     names = "os.listdir(os.path.dirname(__file__))"

@@ -201,6 +201,9 @@ def test_each_hook_is_run_refused_or_named(caplog):
         ("on_train_epoch_end", "group = self.optimizers().param_groups[0]; group['lr'] /= 2"),
         ("on_train_epoch_end", "callbacks.BaseFinetuning.freeze(self.layer)"),
         ("on_after_backward", "self.bias.grad = None"),
+        ("on_after_backward", "(2 * self.bias.square()).backward()"),
+        ("on_before_optimizer_step", "torch.autograd.backward(self.bias.square() / 2)"),
+        ("on_train_epoch_end", "import scipy; x = dict(overwrite_a=1); scipy.f(self.bias, **x).T"),
         ("on_before_optimizer_step", "torch.nn.utils.clip_grad_norm_(self.parameters(), 1)"),
         ("on_before_optimizer_step", "self.clip_gradients(arguments[0], 1)"),
         ("on_validation_start", "self.load_state_dict(self.averages)"),
@@ -214,6 +217,58 @@ def test_each_hook_is_run_refused_or_named(caplog):
 def test_uncalled_hook_that_changes_the_training_is_refused(hook, statement):
     with pytest.raises(InputError, match="may change the training with"):
         check_hooks(module=f"def {hook}(self, *arguments):\n    {statement}")
+
+
+def test_backward_pass_is_accepted_where_the_trainer_discards_its_gradient():
+    check_hooks(module="def on_train_epoch_end(self):\n    (2 * self.bias).backward()")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any forward pass is allowed")
+def test_hook_that_estimates_running_statistics_is_refused():
+    module = """
+        def setup(self, stage):
+            self.norm = torch.nn.BatchNorm1d(1)
+        def on_train_end(self):
+            self.norm(torch.randn(64, 1))
+    """
+    with pytest.raises(InputError, match="may change the training with"):
+        check_hooks(module=module)
+
+
+def prepare_warm_start(directory, statement, penalty):
+    module = f"""
+        def on_train_start(self):
+            {statement}
+        def training_step(self, batch):
+            return (self.bias * batch).mean() + {penalty}
+    """
+    task = load_task(prepare_module(directory, module=module))
+    task.export(task.create_weights() + 2, directory / "export")
+    file, warm_start = directory / "model.py", directory / "export"
+    return prepare_job(directory, "create_model", warm_start=warm_start, file=file)
+
+
+def test_warm_start_is_refused_if_the_loss_reads_a_copy_of_the_earlier_weights(tmp_path):
+    with pytest.raises(InputError, match=r"on_train_start.*load the weights in the factory"):
+        prepare_warm_start(
+            tmp_path, "self.anchor = self.bias.detach().clone()", "(self.bias - self.anchor) ** 2"
+        )
+
+
+@pytest.mark.parametrize(
+    ("statement", "penalty"),
+    [
+        ("self.anchor = self.bias.detach().clone()", "0"),  # Only a report reads it.
+        ("self.anchor = self.bias.detach()", "self.bias * self.anchor"),
+        ("self.average.add_(torch.rand(()))", "self.bias * self.average"),
+        ("self.weight *= 2 + torch.rand(()).item()", "self.bias * self.weight"),
+        ("torch.nn.init.normal_(self.bias)", "self.bias ** 2"),
+        ("prune.identity(self.layer, 'weight')", "0"),
+        ("assert self.weight == 1; self.weight = 2", "0"),
+    ],
+)
+def test_warm_start_accepts_other_starting_hooks(tmp_path, statement, penalty):
+    assert load_task(prepare_warm_start(tmp_path, statement, penalty)).create_weights()[0] != 0
 
 
 @pytest.mark.parametrize(

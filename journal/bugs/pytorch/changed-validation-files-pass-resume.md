@@ -11,3 +11,5 @@
   validation. It also precedes the trial's read, which advanced a dataset's own generator and so made an unchanged resume exit 2.
   That at first scanned the first model, which reads the job's own directory. A resume reads the shipped copy, whose listing can have
   another order, so an unchanged resume exited 2. The scan now reads the second model, before its trial.
+  That exhausted a stream that wraps an iterator, so the trial's read raised `StopIteration`. The scan and the trial now share the
+  first batch (`test_validation_stream_may_wrap_an_iterator`).

@@ -207,9 +207,16 @@ def compute_sample_digests(
 
 
 def identify_validation(
-    source: BatchSource, policy: OperatorPolicy, scan_timeout: float, skips_errors: bool = True
+    source: BatchSource,
+    policy: OperatorPolicy,
+    scan_timeout: float,
+    skips_errors: bool = True,
+    batches: Iterator[tuple[Any, int]] | None = None,
 ) -> ValidationIdentity:
-    """Digest the batches of a validation; of a stream, only its first samples."""
+    """Digest the batches of a validation; of a stream, only its first samples.
+
+    batches replaces source.iterate_batches(policy).
+    """
     scan, sample_count = None, source.count_samples()
     if isinstance(source.dataset, ParquetDataset):
         with _read_dataset(skips_errors):
@@ -217,7 +224,7 @@ def identify_validation(
         versions = source.dataset.reader.list_file_versions()
         return ValidationIdentity(None, scan, source.describe_files(), versions)
     batch_count = -(-(sample_count or MAX_READ_SAMPLE_COUNT) // source.batch_size)
-    batches = source.iterate_batches(policy)
+    batches = batches or source.iterate_batches(policy)
     with _read_dataset(skips_errors):
         scan = _chain_digests(
             lambda _: list_memory_digests(next(batches, [None])[0]), batch_count, scan_timeout

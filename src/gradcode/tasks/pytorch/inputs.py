@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +14,7 @@ from gradcode.common.hashing import compute_object_digest
 from gradcode.common.toml_literals import decode_literals
 from gradcode.dataset.covariates import respell_categories
 from gradcode.dataset.reader import FORMAT_VERSION, Dataset
-from gradcode.errors import InputError
+from gradcode.errors import InputError, find_store_error
 from gradcode.ingest.sources import resolve_dataset
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, Region
@@ -57,8 +58,8 @@ from gradcode.tasks.pytorch.export import (
 from gradcode.tasks.pytorch.files import FileSelection
 from gradcode.tasks.pytorch.forecasts import check_forecasts
 from gradcode.tasks.pytorch.interface import History, WindowDataset
-from gradcode.tasks.pytorch.lightning import get_configured_steps
-from gradcode.tasks.pytorch.lightning_hooks import check_lightning_hooks
+from gradcode.tasks.pytorch.lightning import LightningLoss, get_configured_steps
+from gradcode.tasks.pytorch.lightning_hooks import check_lightning_hooks, has_starting_hooks
 from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import ModelLayout, TorchManifest
 from gradcode.tasks.pytorch.model import (
@@ -69,7 +70,7 @@ from gradcode.tasks.pytorch.model import (
     copy_tensors,
     uses_history,
 )
-from gradcode.tasks.pytorch.numerics import OperatorPolicy, get_torch_version
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, get_torch_version
 from gradcode.tasks.pytorch.optimizer import translate_optimizer
 from gradcode.tasks.pytorch.parquet import ParquetDataset
 from gradcode.tasks.pytorch.passes import PassRunner, StatefulPassRunner, compute_state_digest
@@ -201,21 +202,54 @@ def _run_second_trial(
     tensors: Tensors,
     policy: OperatorPolicy,
     digests: TrialDigests,
+    validation_values: Any,
 ) -> PassRunner:
     """Check a model as a node builds it: from the shipped files, and with no earlier pass."""
     model.select_parameters(list(layout.parameters))
     if model.list_shapes() != layout.parameters:
         raise InputError(f"two calls of the function built different models; {PURITY_ADVICE}")
     model.discard_reporting_state(layout.logging_lists)
-    source, validation_source = open_batch_sources(model.training, policy.revision)
+    source = open_batch_sources(model.training, policy.revision)[0]
     runner = StatefulPassRunner(model, tensors.copy, layout)
     check_purity(runner, source, weights, policy, digests)
     if isinstance(source.dataset, WindowDataset):
         check_forecasts(runner, weights)
-    if validation_source is not None:  # Fails now, not at the job's end.
-        values = next(validation_source.iterate_batches(OperatorPolicy()))[0]
-        runner.compute_validation_loss(weights, values, OperatorPolicy())
+    if validation_values is not None:  # Fails now, not at the job's end.
+        runner.compute_validation_loss(weights, validation_values, OperatorPolicy())
     return runner
+
+
+def _check_starting_hooks(
+    create_cold_model: Callable[[], FlatModel], load_weights: Callable[..., None], revision: int
+) -> None:
+    """Raise InputError if the gradient depends on the weights that the starting hooks have read.
+
+    Two models repeat their hooks, one with the warm start's weights, and then load those.
+    """
+    digests, policy = set(), OperatorPolicy(revision)
+    for is_loaded in (False, True):
+        training = (model := create_cold_model()).training
+        assert isinstance(training.loss, LightningLoss)
+        if is_loaded:
+            load_weights(model)
+        try:
+            with compute_reproducibly(0, policy):
+                training.loss.start_training(training, training.loss.configured_steps)
+            load_weights(model := FlatModel(training, revision))
+            model.plan_regions()
+            tensors = copy_tensors(model.list_frozen_parameters() | model.list_buffers())
+            runner, weights = PassRunner(model, tensors.copy), model.read_weights()
+            source = open_batch_sources(training, revision)[0]
+            digests.add(compute_trial_digest(runner, source, weights, policy))
+        except Exception as error:  # A hook need not support a second call.
+            if find_store_error(error):
+                raise
+    if len(digests) > 1:
+        raise InputError(
+            "the loss depends on a value that on_fit_start or on_train_start computes from the "
+            "weights, but these hooks run before model.warm_start is loaded; remove that key, and "
+            "load the weights in the factory"
+        )
 
 
 def _check_arguments(arguments: dict[str, Any]) -> None:
@@ -339,11 +373,16 @@ def prepare_torch_inputs(
             is_memory_equal = compute_object_digest(memory_digests) == dataset_digest
             # As in a resume, this set comes from the shipped files, and no read has advanced
             # a generator that it may have.
-            if validation_source is not None:
+            first_batch: tuple[Any, int] = None, 0
+            if validation_source is not None:  # A stream may support only one iteration.
+                batches = validation_source.iterate_batches(OperatorPolicy(revision))
+                batches = chain([first_batch := next(batches)], batches)
                 validation = identify_validation(
-                    validation_source, OperatorPolicy(revision), scan_timeout
+                    validation_source, OperatorPolicy(revision), scan_timeout, batches=batches
                 )
-            runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
+            runner = _run_second_trial(
+                model, layout, weights, tensors, policy, trial_digest, first_batch[0]
+            )
             first_samples, finder = samples, RareSampleFinder()
             samples = digest_samples(
                 batch_source, scan_timeout=scan_timeout, on_batch=finder.add_batch
@@ -366,6 +405,14 @@ def prepare_torch_inputs(
                 samples.scan and has_preallocated_cache(batch_source.dataset, memory_digests)
             ):
                 dataset_digest = None  # It may include uninitialized memory.
+            if export and rules.runs_lightning_hooks and has_starting_hooks(model.training):
+                _check_starting_hooks(
+                    partial(create_model, history, None, series_ids, config, revision, factory),
+                    partial(
+                        load_export, export=export, series_ids=series_ids, allows_other_loss=True
+                    ),
+                    revision,
+                )
         selection.warn_about_unlisted_files()
     has_loaded_extra_state = bool(extra_state) and export is not None and rules.loads_extra_state
     manifest = TorchManifest(

@@ -37,6 +37,8 @@ EVALUATION_PREFIXES = (
     *("on_validation_start", "on_validation_epoch", "on_validation_batch", "on_validation_end"),
     "on_predict",
 )
+# The optimizer applies the gradient of a backward pass in these.
+GRADIENT_HOOKS = ("on_after_backward", "on_before_backward", "on_before_optimizer_step")
 # The job file replaces these classes of Lightning's callbacks package.
 REPORTING_CALLBACKS = (
     *("Checkpoint", "DeviceStatsMonitor", "EarlyStopping", "LearningRateMonitor", "ModelSummary"),
@@ -68,7 +70,8 @@ def _list_uncalled_hooks(loss: LightningLoss) -> Iterator[tuple[Any, str]]:
 
 def _check_hook(owner: Any, name: str, read_attributes: set[str]) -> None:
     packages = (*LIGHTNING_PACKAGES, *LIBRARY_PACKAGES)
-    finder = SideEffectFinder(read_attributes, packages, name.startswith(EVALUATION_PREFIXES))
+    is_evaluating = name.startswith(EVALUATION_PREFIXES)
+    finder = SideEffectFinder(read_attributes, packages, is_evaluating, name in GRADIENT_HOOKS)
     if statement := finder.find_statement(getattr(owner, name)):
         subject = f"{type(owner).__name__}.{name}"
         raise InputError(f"{subject} may change the training with `{statement}`, but {ADVICE}")
@@ -114,6 +117,14 @@ def _iterate_schedule_functions(schedulers: list[Any]) -> Iterator[Any]:
         yield from _iterate_schedule_functions(getattr(scheduler, "_schedulers", []))
         if is_overridden(scheduler, "get_lr", ("torch",)):
             yield scheduler.get_lr
+
+
+def has_starting_hooks(training: Training) -> bool:
+    """Return whether the user's code runs in LightningLoss.start_training."""
+    return isinstance(training.loss, LightningLoss) and any(
+        is_overridden(training.model, name, LIBRARY_PACKAGES)
+        for name in ("on_fit_start", "on_train_start")
+    )
 
 
 def check_lightning_hooks(training: Training) -> None:

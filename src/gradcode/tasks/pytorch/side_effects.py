@@ -211,8 +211,13 @@ class SideEffectFinder:
         read_attributes: Collection[str],
         skipped_packages: Collection[str],
         is_evaluating: bool,
+        keeps_gradients: bool,
     ) -> None:
-        """is_evaluating: the Trainer calls eval() before the hook, and restores the modes later."""
+        """is_evaluating: the Trainer calls eval() before the hook, and restores the modes later.
+
+        keeps_gradients: the optimizer's step follows the hook before any zero_grad.
+        """
+        self.keeps_gradients = keeps_gradients
         self.read_attributes, self.is_evaluating = read_attributes, is_evaluating
         self._shared_results: dict[tuple[FunctionType, int], bool] = {}
         self._skipped_packages = skipped_packages  # Their hooks only report.
@@ -358,11 +363,12 @@ class _Scope:
         has_weight = any(map(self._is_weight, _list_arguments(node)))
         if has_weight and package in OVERWRITING_PACKAGES:
             outputs = [item.value for item in node.keywords if item.arg in ("dst", "output")]
-            # An earlier statement may have created an estimator with such an option.
+            # An earlier statement may have created an estimator or a dict with such an option.
             keywords = [
                 keyword
                 for call in self._nodes
-                if isinstance(call, ast.Call) and self._find_package(call) in OVERWRITING_PACKAGES
+                if isinstance(call, ast.Call) and self._find_package(call) != "numpy"
+                if _get_called_name(call) not in ("astype", "to")
                 for keyword in call.keywords
             ]
             if any(map(self._is_weight, outputs)) or any(map(permits_overwrite, keywords)):
@@ -462,7 +468,8 @@ class _Scope:
             return finder.find_statement(callee, any(map(self._is_weight, _list_arguments(node))))
         if isinstance(callee, torch.nn.Module) or (name[:3] == "on_" and finder.is_skipped(callee)):
             return None
-        if self._may_change_weight(node, is_result_used):
+        is_kept_backward = name == "backward" and finder.keeps_gradients
+        if is_kept_backward or self._may_change_weight(node, is_result_used):
             is_allowed = False
         elif receiver and self._is_shared(receiver) and not self._is_independent_object(receiver):
             is_metric = hasattr(type(self._resolve_value(receiver)), "compute")
