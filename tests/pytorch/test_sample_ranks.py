@@ -5,6 +5,7 @@ from pytorch.test_user_code import write_files
 from torch_jobs import compute_batch_gradient, load_task, prepare_job
 
 from gradcode.errors import InputError
+from gradcode.tasks.pytorch.batch_statistics import Ranking, select_sample_rankings
 
 SOURCE = """
 import torch
@@ -96,6 +97,9 @@ loss = (x.lerp(x[order], 0.3) - y.lerp(y[order], 0.3)).square().mean()
     "loop_over_samples": """
 loss = sum(item[:length].flatten().topk(2)[0].mean() for item, length in zip(tokens, lengths)) / n
 """,
+    "pooling_in_rare_samples": """
+loss = errors.mean() + tokens[y[:, 0] > 0.92].square().topk(2, dim=1)[0].sum() / n
+""",
     "complete_sort": "loss = errors.sort().values.mean()",
     "input_quantile": """
 loss = (model.head(x / y.flatten().sort().values[-2:].mean()) - y).square().mean()
@@ -127,6 +131,11 @@ def prepare_loss(directory, statements, kind, **options):
 def test_ranking_of_the_samples_in_the_loss_is_refused(tmp_path, name, kind):
     with pytest.raises(InputError, match=r"do not add up.*shard_mean"):
         prepare_loss(tmp_path, SELECTIONS[name], kind)
+
+
+def test_ranking_of_a_padded_axis_may_occur_in_only_one_shard():
+    tables = [{"site": [Ranking(3, length, None)]} for length in (8, 5)]
+    assert select_sample_rankings([*tables, {}], 0.5) == {}
 
 
 def test_shard_mean_accepts_a_ranking_of_the_samples(tmp_path):

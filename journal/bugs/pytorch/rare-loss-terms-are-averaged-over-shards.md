@@ -38,7 +38,7 @@
   thresholds from `sort` and `kthvalue` passed, which are now replaced too.
 - **Fourth fix:** a selection by rank, as with `topk`, has no statistic to replace. So the trial and the checked steps of a padded or
   random model change the ranks of one shard among the other samples, and compare the gradients (`tests/pytorch/test_sample_ranks.py`).
-  Of 11 such losses, each padded and random, 19 cases were accepted before and none is now. All 40 cases of 20 valid rankings stay
+  Of 11 such losses, each padded and random, 19 cases were accepted before and none is now. All 42 cases of 21 valid rankings stay
   accepted. It costs one forward pass in a checked step of such a model, and three to ten passes more if the model ranks across samples.
   A ranking of whole numbers, or one that selects a layer's input, is still computed for each shard.
 - **Equally padded halves:** the same test found that a checked step stopped a padded model with its own normalization if both halves

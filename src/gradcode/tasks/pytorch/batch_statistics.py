@@ -169,7 +169,9 @@ def select_sample_rankings(
     """
     boundaries = {}
     for site, rankings in tables[0].items():
-        shards = [table[site] for table in tables[1:] if len(table.get(site, ())) == len(rankings)]
+        shards = [table.get(site, ()) for table in tables[1:]]
+        if any(len(calls) != len(rankings) for calls in shards):
+            continue  # The calls belong to single samples.
         row_counts = [[item.row_count for item in x] for x in (rankings, *shards)]
         lengths = [[item.row_length for item in x] for x in (rankings, *shards)]
         # A ranking within each sample has fewer rows in a shard, and one of a padded axis has the
