@@ -236,6 +236,92 @@ def test_replacement_drops_no_row_of_an_unchanged_file_of_its_table(dataset):
         dataset.assert_rows([*HISTORY, LATE_ROW])
 
 
+@pytest.mark.parametrize(
+    ("frequency", "time"),
+    [("week", get_date(31)), ("week", get_date(0)), ("day", f"{get_date(30)} 08:20")],
+)
+def test_new_rows_beside_a_correction_do_not_replace_their_period(tmp_path, frequency, time):
+    rows = [(name, f"{date} 08:10", y) for name, date, y in build_rows(days=range(1, 31))]
+    dataset = SummedDataset(tmp_path, rows, frequency=frequency, overlap="replace")
+    rows = [(name, t, y + (14 <= y < 21)) for name, t, y in rows]
+    write_table(tmp_path / "tonight/correction.csv", rows[13:20])
+    write_table(tmp_path / "tonight/new.csv", new_rows := [("a", time, 5)])
+    dataset.assert_refused(r"series 'a'.*new\.csv.*without the corrections", "tonight", None)
+    for name in ("tonight/new.csv", "tonight"):
+        dataset.append_table(name)
+    dataset.assert_rows(rows + new_rows)
+
+
+@pytest.mark.parametrize("stages", [[[]], [[stage] for stage in SPLIT_STAGES]])
+@pytest.mark.parametrize("has_empty_targets", [False, True])
+def test_new_day_beside_a_correction_of_its_week_replaces_no_other_series(
+    tmp_path, has_empty_targets, stages
+):
+    dataset = SummedDataset(tmp_path, frequency="week", overlap="replace")
+    empty_rows = [("b", get_date(29), "")] * has_empty_targets
+    write_table(tmp_path / "tonight/correction.csv", [*HISTORY[21:30], LATE_ROW, *empty_rows])
+    write_table(tmp_path / "tonight/new.csv", new_rows := build_rows(days=[30]))
+    dataset.assert_refused(r"series 'b'.*new\.csv", "tonight", None)
+    write_table(tmp_path / "tonight/other.csv", HISTORY[-2:])
+    for options in stages:
+        dataset.append_table("tonight", *options)
+    dataset.assert_rows([*HISTORY, LATE_ROW, *new_rows])
+
+
+def test_new_series_beside_a_correction_is_stored(tmp_path):
+    dataset = SummedDataset(tmp_path, frequency="week", overlap="replace")
+    write_table(tmp_path / "tonight/correction.csv", HISTORY[14:21])
+    write_table(tmp_path / "tonight/new.csv", new_rows := build_rows("c", [30]))
+    dataset.append_table("tonight")
+    dataset.assert_rows(HISTORY + new_rows)
+
+
+def test_window_of_daily_files_replaces_the_last_period(tmp_path):
+    dataset = SummedDataset(tmp_path, frequency="week", overlap="replace")
+    for day in range(14, 37):
+        write_table(tmp_path / f"window/{day}.csv", build_rows(days=[day]))
+    dataset.append_table("window")
+    dataset.assert_rows(build_rows(days=range(37)))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="An append has one rule for all files")
+def test_directory_with_a_corrected_week_gains_a_day_of_its_last_week(tmp_path):
+    dataset = SummedDataset(tmp_path, build_rows(days=range(14)), frequency="week")
+    write_table(tmp_path / "tables/week.csv", build_rows(days=range(14, 21)))
+    write_table(tmp_path / "tables/monday.csv", build_rows(days=[21]))
+    dataset.append_table("tables")
+    write_table(tmp_path / "tables/history.csv", build_rows(days=[*range(14), 3]))
+    write_table(tmp_path / "tables/tuesday.csv", build_rows(days=[22]))
+    dataset.append_table("tables", REPLACE)
+    dataset.assert_rows(build_rows(days=[*range(23), 3]))
+
+
+@pytest.mark.parametrize("option", [REPLACE, REPLACE_PERIODS])
+@pytest.mark.parametrize("changed_index", [0, 1])
+@pytest.mark.parametrize(
+    ("frequency", "times", "day", "completeness"),
+    [
+        ("week", ["08:00", "16:00"], 13, "day"),
+        ("week", ["08:00", "16:00"], 14, "day"),
+        ("week", ["08:10", "08:20"], 13, None),
+        ("day", ["08:10", "08:20"], 13, None),
+    ],
+)
+def test_replacement_drops_no_row_of_an_unchanged_file_of_the_same_period(
+    tmp_path, frequency, times, day, completeness, changed_index, option
+):
+    rows = [("a", f"{get_date(index)} {time}", 10) for index in range(28) for time in times]
+    parts, names = [rows[: 2 * day + 1], rows[2 * day + 1 :]], ["history.csv", "rest.csv"]
+    data = {"first_complete": completeness, "last_complete": completeness}
+    dataset = SummedDataset(tmp_path, parts[0], frequency=frequency, **data)
+    dataset.append_file(f"tables/{names[1]}", parts[1])
+    parts[changed_index].append(parts[changed_index][5])
+    write_table(tmp_path / "tables" / names[changed_index], parts[changed_index])
+    dataset.assert_refused("would drop.*--replace", "tables", None, option)
+    dataset.append_table("tables", "--replace")
+    dataset.assert_rows(parts[0] + parts[1])
+
+
 @pytest.mark.usefixtures("small_layout")
 @pytest.mark.parametrize("seed", list_seeds(3, 12))
 def test_random_appends_follow_their_rules(tmp_path, seed):

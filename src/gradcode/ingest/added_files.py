@@ -31,6 +31,8 @@ class AddedFile(Struct, frozen=True, omit_defaults=True):
     row_checksum: tuple[int, int] | None = None
     # Whether an append of this digest has replaced stored sums. Releases up to 0.4.0 stored None.
     has_replaced_sums: bool | None = None
+    # Of the last such append: equal for its files, and greater than that of each earlier one.
+    replacement_number: int = 0
 
 
 def _group_splits(splits: Sequence[SplitSummary]) -> dict[int, list[SplitSummary]]:
@@ -106,14 +108,18 @@ def upgrade_records(
 def match_records(
     summary: TableSummary, source: RowSource, files: Sequence[TableFile], records: list[AddedFile]
 ) -> tuple[dict[int, AddedFile], list[AddedFile]]:
-    """Return list_added_files with the has_replaced_sums of records, and the upgraded records."""
+    """Return list_added_files with the replacements that records has, and the upgraded records."""
     table_files = list_added_files(summary, files)
     records = upgrade_records(records, table_files, source, summary)
-    flags = {record.digest: record.has_replaced_sums for record in records}
-    return {
-        index: replace(file, has_replaced_sums=flags.get(file.digest, False))
-        for index, file in table_files.items()
-    }, records
+    digest_records = {record.digest: record for record in records}
+    for index, file in table_files.items():
+        record = digest_records.get(file.digest) or replace(file, has_replaced_sums=False)
+        table_files[index] = replace(
+            file,
+            has_replaced_sums=record.has_replaced_sums,
+            replacement_number=record.replacement_number,
+        )
+    return table_files, records
 
 
 def mark_replacing_files(
@@ -121,7 +127,11 @@ def mark_replacing_files(
 ) -> list[AddedFile]:
     """Return records after an append in which the splits of summary have replaced sums."""
     digests = {file.digest for file in list_added_files(summary, files).values()}
-    return [replace(r, has_replaced_sums=True) if r.digest in digests else r for r in records]
+    number = 1 + max((record.replacement_number for record in records), default=0)
+    return [
+        replace(r, has_replaced_sums=True, replacement_number=number) if r.digest in digests else r
+        for r in records
+    ]
 
 
 def _list_unrecorded_files(paths: dict[int, str], recorded_paths: list[str]) -> list[int]:

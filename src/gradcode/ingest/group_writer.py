@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from msgspec import UNSET, Struct, msgpack
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -27,7 +28,12 @@ from gradcode.dataset.groups import (
 )
 from gradcode.dataset.manifest import get_plane_layout
 from gradcode.errors import InputError
-from gradcode.ingest.overlap import CLEARING_ADVICE, REPLACING_RULES, OverlapPlan
+from gradcode.ingest.overlap import (
+    CLEARING_ADVICE,
+    CONTINUATION_ADVICE,
+    REPLACING_RULES,
+    OverlapPlan,
+)
 from gradcode.ingest.partial_revisions import PARTIAL_REVISION_ADVICE
 from gradcode.ingest.planned_rows import (
     CellRecords,
@@ -41,7 +47,7 @@ from gradcode.ingest.planned_rows import (
 )
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
-from gradcode.tables.chunks import describe_static_conflict
+from gradcode.tables.chunks import describe_static_conflict, hash_ids
 
 MAX_SLAB_CELL_COUNT = 1 << 22  # Of the dense array in which consecutive blocks are assembled.
 TimeSpans = dict[str, tuple[int, int]]  # By series id, the times of a first and a last time step.
@@ -234,6 +240,15 @@ class GroupWriter:
                 self._raise_cell_error(
                     int(is_shared.argmax()), start, length, problem, overlap.advice
                 )
+        for index, period in overlap.continued_periods.items():
+            if not 0 <= (offset := index - start) < length:
+                continue
+            is_corrected = np.isin(hash_ids(pa.array(self._group.ids)), period.corrected_id_hashes)
+            is_replaced = ~np.isnan(targets[:, offset] + old_targets[:, offset])
+            if len(rows := np.flatnonzero(is_replaced & ~is_corrected)):
+                problem = f"appended rows, from {period.file_name}, and a stored sum for"
+                cell = rows[0] * length + offset
+                self._raise_cell_error(cell, start, length, problem, CONTINUATION_ADVICE)
         if overlap.cleared_bounds:
             times = slice(*(max(bound - start, 0) for bound in overlap.cleared_bounds))
             is_cleared = np.zeros(targets.shape, bool)

@@ -35,6 +35,11 @@ CLEARING_ADVICE = (
     "rule for this append if the table has every row of every series from its first date to its "
     'last, or else "replace" or "add"'
 )
+CONTINUATION_ADVICE = (
+    'that file lies beyond the stored rows, but beside corrections data.overlap = "replace" would '
+    "drop the stored rows of that sum. To add its rows, first append such files without the "
+    "corrections. Or pass --replace if the table has every row of that sum"
+)
 OFFSET_ADVICE = (
     "they lie beyond the stored rows as instants but not by the clock, and have another UTC "
     'offset. Set data.overlap = "add" if they are new, or pass --replace if they correct the sums'
@@ -51,6 +56,14 @@ REPLACING_RULES = ("replace", "replace_periods")
 MAX_ZONE_AGE = 5 * WEEK  # A time zone without rows for this long is no longer in use.
 
 
+class ContinuedPeriod(Struct, frozen=True):
+    """A stored period with targets of a file that follows or precedes all stored targets."""
+
+    file_name: str
+    # Of the series that have a target there in another kind of file. No other sum is replaced.
+    corrected_id_hashes: IntegerArray
+
+
 class OverlapPlan(Struct, frozen=True):
     rule: OverlapRule = "replace"  # For a cell that has a new and a stored target.
     # The start and the stop of the time indices whose stored sums become 0 without a new target.
@@ -58,6 +71,7 @@ class OverlapPlan(Struct, frozen=True):
     file_name: str = ""  # For messages: the first file that overlaps the dataset.
     is_remembered: bool = False  # The rule is the dataset's, and so may clear no sum other than 0.
     advice: str = OVERLAP_ADVICE  # For a cell that the rule "error" refuses.
+    continued_periods: dict[int, ContinuedPeriod] = {}  # By time index.
     replaces_plans: bool = False  # With --replace, no stored planned row of a new cell is kept.
     restored_spans: dict[str, tuple[int, int]] = {}  # In a restoration, TableRecord.replaced_spans.
 

@@ -148,6 +148,7 @@ class PrepareOptions(Struct, frozen=True):
     night_table_keys: tuple[str, ...] = ()  # The table_keys of NightTable, for such a table.
     night_table_index: int = 0
     skips_restoration: bool = False  # Append only its changed files, and keep its replaced_spans.
+    restoration_step_count: int = 0  # If positive, only this many last steps remain.
     # No run has appended all its tables yet, so the dataset may have that table unrecorded.
     may_be_unrecorded: bool = False
     later_tables: tuple[str, ...] = ()  # Those that the night appends after this one.
@@ -283,7 +284,9 @@ class Preparation:
         self._night_file_lists = self.old_pointer.night_file_lists if self.base else ()
         self._night_table: NightTable | None = None
         self._is_overwritten = False  # An earlier table of the night has replaced some of its rows.
-        self.restores_sums = False  # self.files are only those that are to replace sums again.
+        # If it has any, self.files are only those that are to replace sums again. This append
+        # writes the file indices of the first step.
+        self.restoration_steps: list[set[int]] = []
         self._restoration_refusal = ""
         self._unchanged_indices = set[int]()
         if options.night_table_keys:
@@ -358,11 +361,15 @@ class Preparation:
                     "another data.time_format, data.decimal_mark or data.encoding. Prepare the "
                     "dataset again if those sums are wrong, or else remove that file from --data"
                 )
-            restored, refusal = table.list_restored_files(
+            steps, refusal = table.list_restored_files(
                 overwritten, self._stored_file_records, self.base.manifest.frequency
             )
-            if restored and not self.options.skips_restoration:
-                self.files, self.restores_sums = [self.files[i] for i in restored], True
+            if steps and not self.options.skips_restoration:
+                steps = steps[-self.options.restoration_step_count :]
+                restored = sorted(index for step in steps for index in step)
+                positions = {index: position for position, index in enumerate(restored)}
+                self.restoration_steps = [{positions[index] for index in step} for step in steps]
+                self.files = [self.files[index] for index in restored]
                 self._restoration_refusal = refusal
                 return set()
             has_new_keys = any(
@@ -741,7 +748,7 @@ class Preparation:
             timestamps = self._read_base_times(self.base).target_timestamps
             day_bounds = self._read_day_bounds()
             stored = find_stored_times(self.old_pointer, self.base.manifest, timestamps, day_bounds)
-        rereads_files = options.replaces_values or self.restores_sums
+        rereads_files = options.replaces_values or bool(self.restoration_steps)
         rules = options.replaces_values, options.identical_files, rereads_files
         night_table = None if rereads_files else self._night_table
         changed_files = night_table.find_changed_files() if night_table else {}
@@ -754,21 +761,25 @@ class Preparation:
             changed_files,
             previous_digests,
             self._unchanged_indices,
+            night_table.list_unrecorded_files() if night_table else set(),
         )
         files = added_files.list_added_files(summary, self.files)
         self._summed_digests = {index: file.digest for index, file in files.items()}
         skipped, records = table.find_skipped_files(summary, self._stored_file_records)
+        skipped = skipped.union(*self.restoration_steps[1:])
         splits = [split for split in summary.splits if split.key[0] not in skipped]
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
         self._target_range = merge_target_ranges(ranges)
-        if self.restores_sums:
+        if self.restoration_steps:
             assert self._night_table is not None
             spans = self._night_table.record.replaced_spans
-            overlap = table.plan_restoration(summary, stored, frequency, spans)
+            overlap = table.plan_restoration(
+                summary, stored, frequency, spans, self.restoration_steps
+            )
         else:
             overlap = table.plan_overlap(summary, skipped, stored, frequency)
         summary = replace(summary, splits=splits)
-        if self.restores_sums:  # A renamed file is no further copy.
+        if self.restoration_steps:  # A renamed file is no further copy.
             records = self._stored_file_records
         elif self.base and overlap.rule in REPLACING_RULES:
             records = added_files.mark_replacing_files(records, summary, self.files)
@@ -804,10 +815,11 @@ class Preparation:
         replaced_spans = merge_time_spans(spans for part in parts for spans in part.replaced_spans)
         self._check_unrecorded_table(summary, dataset, replaced_spans)
         if table := self._night_table:
-            digests = self._summed_digests
+            digests, steps = self._summed_digests, self.restoration_steps
+            is_restoration_due = self.options.skips_restoration or len(steps) > 1
             record = TableRecord(
-                table.record.files if self.restores_sums else table.list_file_records(digests),
-                table.record.replaced_spans if self.options.skips_restoration else {},
+                table.record.files if steps else table.list_file_records(digests),
+                table.record.replaced_spans if is_restoration_due else {},
             )
             records = table.update_records(record, replaced_spans)
             if replaced_spans:
@@ -941,26 +953,38 @@ def _run_stages(preparation: Preparation) -> PreparedTable:
     return preparation.commit_dataset(summary, plan, times, [part])
 
 
-def prepare_dataset(
-    table: str, location: str, config: DataConfig, options: PrepareOptions | None = None
-) -> PreparedTable:
-    """Write the dataset of table to location, on this machine."""
-    options, restores_sums = options or PrepareOptions(), False
+def _run_preparation(
+    table: str, location: str, config: DataConfig, options: PrepareOptions
+) -> tuple[PreparedTable, int]:
+    """Commit once. Also return the number of restoration steps, of which that was the first."""
+    step_count = 0
     try:
         with (
             start_preparation(table, location, config, options) as preparation,
             attribute_errors_to_table(preparation.table_error_types),
         ):
-            restores_sums = preparation.restores_sums
+            step_count = len(preparation.restoration_steps)
             prepared = _run_stages(preparation)
     except TableError as error:
-        if restores_sums:  # The refusal does not concern the table's changed files.
+        if step_count:  # The refusal does not concern the table's changed files.
             try:
                 prepare_dataset(table, location, config, replace(options, skips_restoration=True))
             except TableError as other_error:
                 raise TableError(f"{error}. Also: {other_error}") from other_error
         raise
-    if restores_sums:  # The table's changed files follow in an append of their own.
+    return prepared, step_count
+
+
+def prepare_dataset(
+    table: str, location: str, config: DataConfig, options: PrepareOptions | None = None
+) -> PreparedTable:
+    """Write the dataset of table to location, on this machine."""
+    options = options or PrepareOptions()
+    prepared, step_count = _run_preparation(table, location, config, options)
+    while step_count > 1:
+        step_options = replace(options, restoration_step_count=step_count - 1)
+        prepared, step_count = _run_preparation(table, location, config, step_options)
+    if step_count:  # The table's changed files follow in an append of their own.
         with suppress(TableUnchanged):
             return prepare_dataset(table, location, config, options)
     return prepared

@@ -11,8 +11,12 @@ from gradcode.ingest.table_scan import SplitSummary
 from gradcode.tables.chunks import hash_ids
 
 
-def _collect_id_hashes(
-    source: RowSource, splits: Sequence[SplitSummary], indices: list[int], frequency: Frequency
+def collect_id_hashes(
+    source: RowSource,
+    splits: Sequence[SplitSummary],
+    indices: list[int],
+    frequency: Frequency,
+    requires_target: bool = False,
 ) -> IntegerArray:
     """Return the hashes of the ids that have a row at one of the time indices."""
     empty = np.zeros(0, np.int64)
@@ -28,7 +32,10 @@ def _collect_id_hashes(
         hashes = empty
         for chunk in filter(None, (batch.chunk for batch in parse(conventions[key]))):
             is_selected = np.isin(compute_time_indices(chunk.timestamps, frequency), indices)
-            codes = chunk.series_codes[is_selected[chunk.time_codes]]
+            is_selected = is_selected[chunk.time_codes]
+            if requires_target:
+                is_selected &= ~np.isnan(chunk.values[0])
+            codes = chunk.series_codes[is_selected]
             hashes = np.union1d(hashes, hash_ids(chunk.ids)[codes])
         return hashes
 
@@ -48,7 +55,7 @@ def has_shared_series(
     written_keys = {split.key for split in written_splits}
     skipped_splits = [split for split in splits if split.key not in written_keys]
     written, skipped = (
-        _collect_id_hashes(source, part, indices, frequency)
+        collect_id_hashes(source, part, indices, frequency)
         for part in (written_splits, skipped_splits)
     )
     return bool(np.isin(written, skipped).any())

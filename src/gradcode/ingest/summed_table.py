@@ -22,6 +22,7 @@ from gradcode.ingest.group_writer import TimeSpans
 from gradcode.ingest.overlap import (
     OFFSET_ADVICE,
     REPLACING_RULES,
+    ContinuedPeriod,
     OverlapPlan,
     TargetRange,
     check_replaced_periods,
@@ -30,6 +31,7 @@ from gradcode.ingest.overlap import (
     merge_target_ranges,
 )
 from gradcode.ingest.row_sources import TableSource
+from gradcode.ingest.shared_series import collect_id_hashes
 from gradcode.ingest.table_scan import (
     SplitSummary,
     TableSummary,
@@ -79,6 +81,28 @@ def find_stored_times(
     return StoredTimes(timestamps, target_range, day_bounds)
 
 
+def _merge_file_ranges(splits: list[SplitSummary]) -> dict[int, TargetRange]:
+    """Return, by file index, the range of each file that has a target."""
+    return {
+        index: table
+        for index, group in groupby(splits, lambda split: split.key[0])
+        if (table := merge_target_ranges(split.target_range for split in group))
+    }
+
+
+def _select_splits(
+    splits: list[SplitSummary], start: int, stop: int, frequency: Frequency
+) -> list[SplitSummary]:
+    """Return the splits whose target range intersects the time indices from start to stop."""
+    return [
+        split
+        for split in splits
+        if split.target_range
+        and (bounds := split.target_range.compute_index_bounds(frequency))[0] < stop
+        and start < bounds[1]
+    ]
+
+
 class SummedTable(Struct, frozen=True):
     source: TableSource
     files: Sequence[TableFile]
@@ -89,6 +113,7 @@ class SummedTable(Struct, frozen=True):
     changed_files: Mapping[int, bool] = {}  # From NightTable.find_changed_files.
     previous_digests: Mapping[int, list[str]] = {}  # From NightTable.find_previous_digests.
     unchanged_indices: Set[int] = frozenset()  # The files that a night does not deliver again.
+    unrecorded_indices: Set[int] = frozenset()  # From NightTable.list_unrecorded_files.
 
     def _list_reverted_files(
         self, files: dict[int, AddedFile], records: list[AddedFile]
@@ -99,22 +124,41 @@ class SummedTable(Struct, frozen=True):
         """
         # These also have what `prepare` has appended from a path before any night.
         summed_files = {(record.path, record.digest) for record in records}
-        path_positions = {record.path: position for position, record in enumerate(records)}
+        # URLs that differ only in their query share a path, and are no edits of each other.
+        table_files = {(file.path, file.digest) for file in files.values()}
+        path_positions = {
+            record.path: position
+            for position, record in enumerate(records)
+            if (record.path, record.digest) not in table_files
+        }
         digest_positions = {record.digest: position for position, record in enumerate(records)}
 
         def find_last_position(index: int) -> int:
             """The path's previous bytes may have been summed from a copy at another path."""
-            positions = [digest_positions.get(d, -1) for d in self.previous_digests.get(index, ())]
-            return max([path_positions.get(files[index].path, -1), *positions])
+            path, digests = files[index].path, self.previous_digests.get(index, ())
+            positions = [
+                digest_positions.get(d, -1) for d in digests if (path, d) not in table_files
+            ]
+            return max([path_positions.get(path, -1), *positions])
 
-        return {
+        indices = {
             index
             for index, file in files.items()
-            if index in self.changed_files
+            if (index in self.changed_files or index in self.unrecorded_indices)
             and (self.config.overlap in REPLACING_RULES or not file.has_targets)
-            and (self.changed_files[index] or (file.path, file.digest) in summed_files)
+            and (self.changed_files.get(index) or (file.path, file.digest) in summed_files)
             and digest_positions.get(file.digest, -1) < find_last_position(index)
         }
+        for index in sorted(indices.intersection(self.unrecorded_indices)):
+            is_order_unknown = records[find_last_position(index)].has_replaced_sums is None
+            if is_order_unknown and files[index].has_targets:
+                raise InputError(
+                    f"{self.files[index].name} has returned to earlier bytes, and release 0.4.0 "
+                    "did not record whether they have replaced the sums again. Run `gradcode "
+                    f"prepare {self.files[index].table_name} DATASET --append --replace` once, "
+                    "and then the same for each later correction. Otherwise remove it from --data"
+                )
+        return indices
 
     def find_skipped_files(
         self, summary: TableSummary, records: list[AddedFile]
@@ -178,15 +222,49 @@ class SummedTable(Struct, frozen=True):
             days = find_target_range(timestamps) or table
             check_replaced_periods(days, stored.day_bounds, *arguments, HOUR)
 
+    def _check_skipped_files(
+        self, skipped_splits: list[SplitSummary], run: TargetRange, frequency: Frequency, name: str
+    ) -> None:
+        """Refuse a run that starts or ends in a period with a target of skipped_splits."""
+        if shared := _select_splits(
+            skipped_splits, *run.compute_index_bounds(frequency), frequency
+        ):
+            raise InputError(
+                f'{name}: data.overlap = "{self.config.overlap}" would drop rows of '
+                f"{self.source.file_names[shared[0].key[0]]}, which is unchanged and has a part of "
+                "the same period. Run `gradcode prepare` with --replace to store the sums of all "
+                "files of the table"
+            )
+
+    def _find_continued_periods(
+        self, splits: list[SplitSummary], stored: TargetRange, frequency: Frequency
+    ) -> dict[int, ContinuedPeriod]:
+        """Without the other files of splits, a file that lies beyond stored would be added."""
+        stored_start, stored_stop = stored.compute_index_bounds(frequency)
+        names: dict[int, str] = {}
+        correcting_indices = set[int]()
+        for file_index, table in _merge_file_ranges(splits).items():
+            if table.intersects_range(stored, frequency):
+                correcting_indices.add(file_index)
+                continue
+            start, stop = table.compute_index_bounds(frequency)
+            for index in range(max(start, stored_start), min(stop, stored_stop)):
+                names.setdefault(index, self.source.file_names[file_index])
+        corrections = [split for split in splits if split.key[0] in correcting_indices]
+        periods = {}
+        for index, name in names.items():
+            selected = _select_splits(corrections, index, index + 1, frequency)
+            hashes = collect_id_hashes(
+                self.source, selected, [index], frequency, requires_target=True
+            )
+            periods[index] = ContinuedPeriod(name, hashes)
+        return periods
+
     def _list_runs(
         self, splits: list[SplitSummary], frequency: Frequency
     ) -> list[tuple[str, TargetRange]]:
         """Return the first name and the range of each run of files whose targets share periods."""
-        ranges = {
-            index: table
-            for index, group in groupby(splits, lambda split: split.key[0])
-            if (table := merge_target_ranges(split.target_range for split in group))
-        }
+        ranges = _merge_file_ranges(splits)
         bounds = {index: table.compute_index_bounds(frequency) for index, table in ranges.items()}
         return [
             (self.source.file_names[run[0]], table)
@@ -200,11 +278,17 @@ class SummedTable(Struct, frozen=True):
         stored: StoredTimes | None,
         frequency: Frequency,
         replaced_spans: TimeSpans,
+        steps: Sequence[Set[int]],
     ) -> OverlapPlan:
-        """The files replace their sums again, unless their periods have gained other rows."""
-        for name, table in self._list_runs(summary.splits, frequency):
-            if stored and self.config.frequency:
-                self._check_periods(table, summary, stored, frequency, name)
+        """The files replace their sums again, unless their periods have gained other rows.
+
+        steps has the file indices of this append, and then those of the later ones.
+        """
+        for indices in steps:
+            splits = [split for split in summary.splits if split.key[0] in indices]
+            for name, table in self._list_runs(splits, frequency):
+                if stored and self.config.frequency:
+                    self._check_periods(table, summary, stored, frequency, name)
         return OverlapPlan(restored_spans=replaced_spans)
 
     def plan_overlap(
@@ -249,4 +333,8 @@ class SummedTable(Struct, frozen=True):
                 # Without data.frequency, a cell has the rows of one time.
                 if self.config.frequency or bounds:
                     self._check_periods(run, summary, stored, frequency, run_name)
+                    self._check_skipped_files(skipped_splits, run, frequency, run_name)
+        if rule == "replace" and self.config.frequency:
+            periods = self._find_continued_periods(splits, stored.target_range, frequency)
+            return OverlapPlan(rule, file_name=name, continued_periods=periods)
         return OverlapPlan(rule, bounds, name)

@@ -22,6 +22,7 @@ from gradcode.ingest.group_writer import TimeSpans, merge_time_spans
 from gradcode.ingest.overlap import group_overlapping_files
 from gradcode.ingest.row_sources import TableSource
 from gradcode.ingest.table_scan import Part, TableScanner, TableSummary
+from gradcode.redaction import MASK
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_blob_reader, read_chunks, write_chunks
 from gradcode.tables.chunks import Chunk
@@ -41,7 +42,8 @@ class FileRecord(Struct, frozen=True, array_like=True):
     path: str  # Relative to its table.
     digest: str
     formats: Formats  # With which it was read.
-    earlier_digests: tuple[str, ...] = ()  # With sums, those that this path had before.
+    # With sums, those that this path no longer has. Only the path's first record has them.
+    earlier_digests: tuple[str, ...] = ()
     summed_digest: str = ""  # With sums, its AddedFile.digest, also if the file was skipped.
 
 
@@ -150,9 +152,10 @@ class NightTable:
 
     def list_restored_files(
         self, overwritten: Set[int], sum_records: list[AddedFile], frequency: Frequency
-    ) -> tuple[list[int], str]:
+    ) -> tuple[list[list[int]], str]:
         """Return those of overwritten that have replaced sums, with all that may share a sum.
 
+        Each list is one append, so files that replaced a sum one after another are not added.
         The second result is a refusal if release 0.4.0 or earlier has summed one of overwritten.
         """
         if not overwritten:
@@ -163,7 +166,7 @@ class NightTable:
             index for index in unknown & overwritten if files[index].has_targets
         ):
             file = self._files[ambiguous[0]]
-            return ambiguous, (
+            return [ambiguous], (
                 f"an earlier --data table replaces sums that have rows of {file.name}, and release "
                 "0.4.0 did not record whether that file was added to them or has corrected them. "
                 f"To keep its sums, run `gradcode prepare {file.table_name} DATASET --append "
@@ -176,7 +179,12 @@ class NightTable:
                 timestamps = np.array(split.timestamp_range)
                 indices[index] += compute_time_indices(timestamps, frequency).tolist()
         runs = group_overlapping_files({i: (min(v), max(v) + 1) for i, v in indices.items()})
-        return sorted(index for run in runs if overwritten & set(run) for index in run), ""
+        steps = defaultdict[int, list[int]](list)  # By the number of later steps.
+        for run in (run for run in runs if overwritten & set(run)):
+            numbers = sorted({files[index].replacement_number for index in run}, reverse=True)
+            for index in run:
+                steps[numbers.index(files[index].replacement_number)].append(index)
+        return [steps[key] for key in sorted(steps, reverse=True)], ""
 
     @cached_property
     def _path_digests(self) -> dict[str, set[str]]:
@@ -194,6 +202,17 @@ class NightTable:
             if item.path in self._path_digests and index not in self._known_formats
         }
 
+    def list_unrecorded_files(self) -> set[int]:
+        """Return the files at paths that no night has appended, except URLs with a query.
+
+        Another table may have the path of such a URL, so other bytes there show no edit.
+        """
+        return {
+            index
+            for index, item in enumerate(self._file_records)
+            if item.path not in self._path_digests and f"?{MASK}" not in self._files[index].name
+        }
+
     def find_previous_digests(self) -> dict[int, list[str]]:
         """Return, by file index, each FileRecord.summed_digest of its path's last append."""
         digests = defaultdict[str, list[str]](list)
@@ -205,11 +224,14 @@ class NightTable:
     def list_file_records(self, summed_digests: Mapping[int, str]) -> list[FileRecord]:
         """Return record.files after an append of the table. summed_digests is by file index."""
         paths = {item.path for item in self._file_records}
-        digests = self._path_digests if self._config.duplicates == "sum" else {}
+        stored = self._path_digests if self._config.duplicates == "sum" else {}
+        digests = {path: set(stored.get(path, ())) for path in paths}
+        for item in self._file_records:
+            digests[item.path].discard(item.digest)
         return [item for item in self.record.files if item.path not in paths] + [
             replace(
                 item,
-                earlier_digests=tuple(sorted(digests.get(item.path, set()) - {item.digest})),
+                earlier_digests=tuple(sorted(digests.pop(item.path, ()))),
                 summed_digest=summed_digests.get(index, ""),
             )
             for index, item in enumerate(self._file_records)
