@@ -66,6 +66,8 @@ def test_train_refuses_restored_replicas_and_names_the_way_out(job_file, tmp_pat
     restore_in_place(tmp_path / "backup", run / "replicas")
     message = run_command(*train, "--steps=6", expected_status=2).stderr
     assert read_json(run / "summary.json") == summary
+    for command in (["status", run], ["export", run, f"--output-dir={tmp_path / 'model'}"]):
+        assert "older than the run's last state" in run_command(*command, expected_status=2).stderr
     subprocess.run(shlex.split(message.split("`")[1]), check=True)
     run_command(*train, "--steps=6")
     assert read_json(run / "model/provenance.json")["model_digest"] == provenance["model_digest"]

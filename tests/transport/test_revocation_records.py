@@ -1,6 +1,8 @@
 """The set of revocation records: its union, signatures and files, and the formats of 0.3.0."""
 
+import asyncio
 import random
+import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 from transport.endpoints import run_on_uvloop
 
 from gradcode.errors import InputError
+from gradcode.nodes.coordinator import revocations as revocations_module
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.pki.authority import Authority
 from gradcode.pki.record_signatures import RecordVerifier, sign_records
@@ -128,3 +131,27 @@ async def test_coordinator_converts_the_files_and_the_log_of_an_earlier_release(
     assert list_statements(revocations.unlogged_records) == unlogged
     restarted = CoordinatorRevocations(coordinator, replica)
     assert list_statements(restarted.records) == CONVERTED_GENERATIONS | unlogged
+
+
+@run_on_uvloop
+async def test_hung_credentials_volume_delays_a_revocation_by_a_timeout(credentials, monkeypatch):
+    monkeypatch.setattr(revocations_module, "COPY_TIMEOUT_SECONDS", 0.01)
+    revocations = CoordinatorRevocations(credentials["coordinator"], Mock())
+    volume_responds, written_sets = threading.Event(), []
+
+    def add_records(records):
+        written_sets.append(records)
+        volume_responds.wait()
+
+    monkeypatch.setattr(revocations._file, "add_records", add_records)
+    try:
+        for name in ("first", "second"):
+            records = revocations.sign_records([RevocationRecord("revoked_name", name)])
+            revocations.records = revocations.records.merge_records(records)
+            await asyncio.wait_for(revocations.update_file(), 10)
+        assert len(written_sets) <= 1  # A hung volume takes one thread.
+    finally:
+        volume_responds.set()
+    monkeypatch.setattr(revocations_module, "COPY_TIMEOUT_SECONDS", 60)
+    await revocations.update_file()
+    assert set(written_sets[-1].list_subjects("revoked_name")) == {"first", "second"}

@@ -2,7 +2,6 @@
 
 import argparse
 import resource
-import shlex
 import signal
 import sys
 import threading
@@ -31,6 +30,7 @@ from gradcode.client.client import Client, ClusterUnavailable
 from gradcode.client.export import compute_store_deadline
 from gradcode.client.export_directory import check_export_directory
 from gradcode.client.provenance import Provenance
+from gradcode.client.stored import check_replicas_are_current
 from gradcode.client.verification import check_resumed_run
 from gradcode.common.formatting import format_names
 from gradcode.errors import GradcodeError, InputError
@@ -42,7 +42,6 @@ from gradcode.planning.resources import check_resources
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
 from gradcode.schema.ledger import Ledger
-from gradcode.schema.position import decode_position
 from gradcode.schema.records import JobRecord
 from gradcode.schema.status import HEALTHY_STATES, ClusterStatus, Event
 from gradcode.schema.task import Task
@@ -82,7 +81,7 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
     with run.hold_lock(), ExitStack() as stack:
         client = Client(run.path)
         ledger = _read_stored_ledger(run)
-        _check_replicas_are_current(run)
+        check_replicas_are_current(run)  # A local run has no --accept-data-loss.
         reporter = FailureReporter(run, is_resume=ledger.job is not None)
         if ledger.job is not None:
             config = submission.merge_stored_config(ledger.job, settings)
@@ -150,21 +149,6 @@ def _read_stored_ledger(run: RunDirectory) -> Ledger:
             "restore another one, or read the model with `export --single-replica`"
         )
     return ledger
-
-
-def _check_replicas_are_current(run: RunDirectory) -> None:
-    """The coordinators would wait for --accept-data-loss, which a local run does not have."""
-    if not (directories := run.list_data_directories()):
-        return
-    log, pattern = OfflineLog(directories), "position-*.txt"
-    texts = {path.read_text(errors="replace") for path in run.credentials.rglob(pattern)}
-    for position in filter(None, map(decode_position, sorted(texts))):
-        if description := log.describe_lost_entry(position):
-            raise InputError(
-                f"{run.replicas} is older than the run's last state: {description}; restore the "
-                f"newer replicas, or train the lost versions again after `find "
-                f"{shlex.quote(str(run.credentials))} -name '{pattern}' -delete`"
-            )
 
 
 def _relocate_inputs(inputs: JobInputs, run: RunDirectory) -> JobInputs:

@@ -355,12 +355,15 @@ class BaseClient(ABC):
     def _open_source(self) -> "RemoteCluster | StoredCluster":
         run = self._run
         if run is not None and not run.is_running():
-            from gradcode.client.stored import StoredCluster
+            from gradcode.client.stored import StoredCluster, check_replicas_are_current
 
             message = f"the cluster of {self.directory} has not started"
             if run.list_data_directories():
                 stored = StoredCluster(run)
-                if self._allows_single_replica or stored.offline_log.has_majority():
+                if self._allows_single_replica:
+                    return stored
+                if stored.offline_log.has_majority():
+                    check_replicas_are_current(run)
                     return stored
                 message = (
                     f"{self.directory} holds fewer than two complete replicas, so it may lack "

@@ -1,8 +1,10 @@
 """Reads from the data directories of coordinators, without a running cluster."""
 
 import asyncio
+import shlex
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cache, partial
 from typing import Any, TypeVar
 
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 
 from gradcode.client.provenance import read_provenance
 from gradcode.common.hashing import Buffer
+from gradcode.errors import InputError
 from gradcode.jobs import reader
 from gradcode.jobs.blobs import read_job_blob
 from gradcode.jobs.catalog import JobIndex, read_job_status, read_ledger
@@ -17,11 +20,12 @@ from gradcode.jobs.timeline import read_timeline
 from gradcode.jobs.validation import read_best_weights, read_validations
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import JobListing, Ledger
+from gradcode.schema.position import decode_position
 from gradcode.schema.records import ValidationRecord, VersionRecord
 from gradcode.schema.status import HEALTHY_STATES, ClusterStatus, redact_status
 from gradcode.schema.task import BlobReader, FloatArray
-from gradcode.storage.entry import Entry
-from gradcode.storage.offline import MAX_INDEX, OfflineLog
+from gradcode.storage.entry import DivergedLog, Entry
+from gradcode.storage.offline import MAX_INDEX, OfflineLog, UnreadableLog
 from gradcode.storage.run_directory import RunDirectory
 
 Result = TypeVar("Result")
@@ -55,6 +59,24 @@ def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
     """Run coroutine in its own thread, since that of the caller may have an event loop."""
     with ThreadPoolExecutor(1) as executor:
         return executor.submit(asyncio.run, coroutine).result()
+
+
+def check_replicas_are_current(run: RunDirectory) -> None:
+    """Raise InputError if the credentials of run hold a position that its replicas lack."""
+    if not (directories := run.list_data_directories()):
+        return
+    log, pattern, texts = OfflineLog(directories), "position-*.txt", set()
+    for path in run.credentials.rglob(pattern):
+        with suppress(OSError):  # A reader may lack the permission.
+            texts.add(path.read_text(errors="replace"))
+    for position in filter(None, map(decode_position, sorted(texts))):
+        with suppress(DivergedLog, UnreadableLog):  # A read of that stream reports it.
+            if description := log.describe_lost_entry(position):
+                raise InputError(
+                    f"{run.replicas} is older than the run's last state: {description}; restore "
+                    "the newer replicas, or accept the loss of the later versions with `find "
+                    f"{shlex.quote(str(run.credentials))} -name '{pattern}' -delete`"
+                )
 
 
 class StoredCluster:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Iterable
+from contextlib import suppress
 
 from gradcode.nodes.coordinator.denials import Denial, find_denial
 from gradcode.nodes.coordinator.revocation_log import RevocationLog
@@ -18,6 +19,7 @@ from gradcode.schema.revocations import RevocationRecord
 from gradcode.storage.replica import Replica
 
 logger = logging.getLogger(__name__)
+COPY_TIMEOUT_SECONDS = 5.0
 
 
 def has_all_records(replica: Replica, control: ControlState) -> bool:
@@ -34,6 +36,7 @@ class CoordinatorRevocations:
         self.verifier = RecordVerifier((credentials.directory / CA_FILE).read_bytes())
         self._file = RevocationFile(get_coordinator_file_path(credentials), self.verifier)
         self._copied_records = stored = self._file.read_records()
+        self._copy_task: asyncio.Task[None] | None = None
         legacy_records = stored.select_missing(read_legacy_coordinator_files(credentials))
         self.records = stored.merge_records(self.sign_records(legacy_records))
         self.unlogged_records = list(self.records)  # Those of records that the local log lacks.
@@ -56,7 +59,15 @@ class CoordinatorRevocations:
             self.unlogged_records = self.log.records.select_missing(self.records)
 
     async def update_file(self) -> None:
-        if (records := self.records) is not self._copied_records:
+        """On a hung volume, return after COPY_TIMEOUT_SECONDS while the copy continues."""
+        if self.records is not self._copied_records:
+            if self._copy_task is None or self._copy_task.done():
+                self._copy_task = asyncio.create_task(self._copy_records())
+            with suppress(TimeoutError):
+                await asyncio.wait_for(asyncio.shield(self._copy_task), COPY_TIMEOUT_SECONDS)
+
+    async def _copy_records(self) -> None:
+        while (records := self.records) is not self._copied_records:
             try:
                 await asyncio.to_thread(self._file.add_records, records)
             except OSError as error:  # The directory may be read-only.
