@@ -4,6 +4,7 @@ import asyncio
 import random
 import shutil
 from contextlib import asynccontextmanager, nullcontext, suppress
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -183,6 +184,16 @@ async def test_revocation_after_an_exchange_does_not_bar_the_other_address(
     assert identity.name == moved.name
 
 
+def redeem_new_token(authority, grant, address, barred_names=(), locations=None):
+    token = create_token(authority, (HOST, 1), grant)
+    public_key = Ed25519PrivateKey.generate().public_key().public_bytes_raw()
+    digest = "a" * SHORT_DIGEST_LENGTH
+    request = EnrollmentRequest(token.secret, public_key, machine_id=digest, node_id=digest)
+    names = (barred_names, locations or (), locations)
+    response = redeem_token(authority, request, address, MagicMock(), *names)
+    return parse_identity(x509.load_pem_x509_certificate(response.certificate.encode())).name
+
+
 @pytest.mark.parametrize("prefix", ["10.0.0.", "fd00::"])
 @pytest.mark.parametrize(
     ("role", "nodes_per_address"), [("worker", 1), ("worker", 2), ("relay", 1)]
@@ -193,15 +204,7 @@ def test_revocation_after_an_exchange_bars_the_addresses_of_its_node_with_any_to
 ):
     authority, first, second = Authority.load(tmp_path / "cluster"), f"{prefix}2", f"{prefix}3"
 
-    def enroll_machine(grant, address, barred_names=(), locations=None):
-        token = create_token(authority, (HOST, 1), grant)
-        public_key = Ed25519PrivateKey.generate().public_key().public_bytes_raw()
-        digest = "a" * SHORT_DIGEST_LENGTH
-        request = EnrollmentRequest(token.secret, public_key, machine_id=digest, node_id=digest)
-        names = (barred_names, locations or (), locations)
-        response = redeem_token(authority, request, address, MagicMock(), *names)
-        return parse_identity(x509.load_pem_x509_certificate(response.certificate.encode())).name
-
+    enroll_machine = partial(redeem_new_token, authority)
     names = {"moved": enroll_machine(grant := Grant("worker", "a", 1, 1e12), first)}
     names["newcomer"] = enroll_machine(grant, first, locations={names["moved"]: second})
     authority.update_records()
@@ -210,3 +213,17 @@ def test_revocation_after_an_exchange_bars_the_addresses_of_its_node_with_any_to
         is_barred = revoked_machine == "moved" or address == first
         with pytest.raises(InputError, match="excluded or revoked") if is_barred else nullcontext():
             enroll_machine(grant, address, [names[revoked_machine]])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no record says where a renamed node ran"
+)
+def test_revocation_after_a_second_exchange_bars_the_former_address(credentials, tmp_path):
+    authority, grant = Authority.load(tmp_path / "cluster"), Grant("worker", "a", 1, 1e12)
+    locations = {}
+    for next_address in ("10.0.0.3", "10.0.0.4", "10.0.0.2"):
+        name = redeem_new_token(authority, grant, "10.0.0.2", locations=dict(locations))
+        locations[name] = next_address
+        authority.update_records()
+    with pytest.raises(InputError, match="excluded or revoked"):
+        redeem_new_token(authority, grant, "10.0.0.2", [list(locations)[1]])
