@@ -237,6 +237,29 @@ def test_corrected_target_keeps_the_plan_of_the_rest_of_its_week(location, tmp_p
     assert count_promotion_days(location) == [7, 3]
 
 
+@pytest.mark.parametrize("rule", ["replace", "replace_periods"])
+def test_replacing_export_removes_its_withdrawn_planned_rows(tmp_path, rule):
+    location, data = tmp_path / "dataset", {**WEEKLY_SUMS, "overlap": rule}
+    for last_day in 69, 70, 72, 74, 77:
+        target_days = [day for day in range(last_day + 1) if day % 7 < 3]
+        planned_days = [day for day in range(last_day + 1, 91) if day != 75 or last_day < 72]
+        table = write_days(tmp_path / "export.csv", "ab", target_days, planned_days, range(73, 77))
+        expected = prepare_table(table, location if last_day == 69 else tmp_path / "all", **data)
+        run_command("prepare", table, location, "--append")
+        assert find_dataset(str(location)).digest == expected.digest, last_day
+
+
+def test_corrected_target_keeps_the_elapsed_plan_of_a_skipped_file(tmp_path):
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "history.csv", "ab", range(70), [])
+    write_days(tables / "plan.csv", "ab", [], range(70, 84), [71, 74])
+    write_days(tables / "week.csv", "ab", [70, 72], [])
+    prepare_table(tables, location := tmp_path / "dataset", **WEEKLY_SUMS, overlap="replace")
+    write_days(tables / "week.csv", "ab", [70, 72], [], [70])
+    run_command("prepare", tables, location, "--append")
+    assert count_promotion_days(location) == [3, 3]
+
+
 @pytest.mark.parametrize("has_records", [True, False])
 @pytest.mark.parametrize(
     ("day", "other_rows"), [(79, ([], range(77, 84))), (77, ([], [])), (79, ([77], []))]

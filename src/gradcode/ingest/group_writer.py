@@ -43,7 +43,6 @@ from gradcode.ingest.planned_rows import (
     has_revised_plan,
     merge_rows,
     omit_superseded_rows,
-    remove_actual_rows,
 )
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
@@ -338,7 +337,9 @@ class GroupWriter:
                     actual_totals = (old[1 + column, row], counts[row]) if had_target[row] else None
                     stored = period.find_record(key, actual_totals)
                 if stored and has_new_target[row] and not adds_rows:
-                    changes[key] = merged = merge_rows(remove_actual_rows(stored, rows), rows)
+                    changes[key] = merged = merge_rows(
+                        period.remove_replaced_rows(stored, rows), rows
+                    )
                     assert merged is not None
                     new[totals, row] = merged.compute_totals()
                     continue

@@ -52,6 +52,8 @@ class TrackedPeriod(Struct, frozen=True):
     stored_times: set[int]  # The clock times of the period's rows in any series, rounded down.
     resolution: int  # Of stored_times, in seconds.
     is_future: bool = False  # After the period of the last target.
+    last_written_time: int = 0  # The last clock time of the appended files, in any period.
+    skipped_times: set[int] = set()  # As stored_times, of the planned rows of skipped files.
 
     def find_record(
         self, key: tuple[str, int], actual_totals: tuple[float, float] | None
@@ -67,6 +69,17 @@ class TrackedPeriod(Struct, frozen=True):
     def is_covered(self, rows: list[Row]) -> bool:
         """Return whether rows replace all planned rows that a series may have."""
         return self.stored_times <= {row[0] - row[0] % self.resolution for row in rows}
+
+    def remove_replaced_rows(self, stored: CellRows, rows: list[Row]) -> CellRows:
+        """Return what remains of stored if the targets of rows replace the sum of its cell."""
+        times = {row[0] for row in rows}
+        remaining_rows = [
+            (time, value)
+            for time, value in stored.planned_rows
+            if time > self.last_written_time
+            or (time not in times and time - time % self.resolution in self.skipped_times)
+        ]
+        return CellRows(planned_rows=remaining_rows)
 
 
 def group_rows(
@@ -100,12 +113,6 @@ def merge_rows(stored: CellRows, rows: list[Row]) -> CellRows | None:
         sorted([*planned, *(row for row in stored.planned_rows if row[0] not in times)]),
         sorted({*stored.superseded_times, *superseded_times}),
     )
-
-
-def remove_actual_rows(stored: CellRows, rows: list[Row]) -> CellRows:
-    """Return what remains of stored if the targets of rows replace the sum of its cell."""
-    times = {row[0] for row in rows}
-    return CellRows(planned_rows=[row for row in stored.planned_rows if row[0] not in times])
 
 
 def omit_superseded_rows(stored: CellRows, rows: list[Row]) -> list[Row]:

@@ -95,6 +95,7 @@ from gradcode.ingest.planned_rows import (
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.shared_series import has_shared_series
 from gradcode.ingest.similar_ids import report_similar_ids
+from gradcode.ingest.skipped_plans import attach_table_rows
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
 from gradcode.ingest.summed_table import SummedTable, find_stored_times, find_widest_day_bounds
 from gradcode.ingest.table_errors import attribute_errors_to_table, is_table_readable
@@ -734,6 +735,7 @@ class Preparation:
             daily_row_count = max(summary.daily_target_counts.values(), default=0)
             series_count = max(stored_count, min(daily_row_count, id_count))
             periods = limit_periods(periods, counts, series_count, column_count)
+            periods = attach_table_rows(periods, table_splits, summary.splits)
             plan = replace(plan, tracked_periods=periods)
         records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
         return summary, replace(plan, records_replacements=records_replacements), times
