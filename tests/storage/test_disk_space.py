@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 import tempfile
+import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -389,6 +390,19 @@ def test_start_of_etcd_leaves_the_released_step_free(
     disk.capacity += ETCD_LOG_BYTES
     asyncio.run(Membership.start(membership, MIN_UNALLOCATED_BYTES))
     assert next_path.stat().st_size == ETCD_LOG_BYTES
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no restart frees more for 60 s after a release"
+)
+def test_repeated_exits_of_etcd_free_the_length_of_its_log_file(disk):
+    """On XFS, each start of etcd appears to need that much, although the file is allocated."""
+    disk.space.release_reserve()
+    membership = AsyncMock(_store=Mock(space=disk.space), _restart_count=0, _restarted_at=0.0)
+    disk.space.released_at = time.monotonic()
+    for _ in range(3):
+        asyncio.run(Membership._restart_member(membership))
+    assert membership.start.call_args.args[0] >= ETCD_LOG_BYTES
 
 
 def test_reads_leave_two_steps_of_the_reserve(disk):
