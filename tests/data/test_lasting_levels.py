@@ -196,6 +196,14 @@ def test_off_season_after_an_unusual_year_is_no_stop(age, season_length, ratio):
     np.testing.assert_allclose(values.mean(axis=0), means[12:], rtol=0.05)
 
 
+@pytest.mark.parametrize("factor", [4, 5])
+@pytest.mark.parametrize("age", [4, 6, 9])
+def test_second_drop_a_year_after_the_first_is_no_season(age, factor):
+    ages = np.arange(24, 0, -1)
+    means = 1000 * factor ** np.digitize(ages, [age + 1, age + 13])
+    np.testing.assert_allclose(np.nanmean(select_level(means, "month"), axis=1), 1000, rtol=0.1)
+
+
 def test_stop_at_the_end_of_a_peak_season_is_followed():
     means = ([100] * 2 + [400] * 4 + [100] * 6) + ([100] * 2 + [400] * 4 + [0] * 6)
     np.testing.assert_array_equal(np.nanmax(select_level(means, "month"), axis=1), 0)

@@ -236,7 +236,7 @@ def _match_covariate_events(
 
 def _match_seasonal_drops(history: FloatArray, starts: IntegerArray, period: int) -> np.ndarray:
     """Return [sample, 1]: whether the season before has the same drop at the phase of starts: to
-    the same level, or by the same factor, each within MIN_EVENT_RATIO."""
+    the same level, or by the same factor after a rise, each judged by MIN_EVENT_RATIO."""
     offsets, count = np.arange(history.shape[1]) - starts, ceil(MIN_MONTH_COUNT)
     before, after, earlier_before, earlier_after = (
         _average_values(history, (offsets >= first) & (offsets < first + count))
@@ -244,8 +244,9 @@ def _match_seasonal_drops(history: FloatArray, starts: IntegerArray, period: int
     )
     is_drop = (earlier_before > MIN_LEVEL_RATIO * earlier_after) & (before > after)
     is_new = _differ_by_ratio(after, earlier_after, MIN_EVENT_RATIO)
-    is_new &= _differ_by_ratio(after * earlier_before, earlier_after * before, MIN_EVENT_RATIO)
-    return np.asarray(is_drop & ~is_new)
+    is_scaled = ~_differ_by_ratio(after * earlier_before, earlier_after * before, MIN_EVENT_RATIO)
+    has_risen = before > MIN_EVENT_RATIO * earlier_after
+    return np.asarray(is_drop & (~is_new | is_scaled & has_risen))
 
 
 def _find_reopenings(history: FloatArray, starts: IntegerArray) -> IntegerArray:
