@@ -204,6 +204,14 @@ def test_second_drop_a_year_after_the_first_is_no_season(age, factor):
     np.testing.assert_allclose(np.nanmean(select_level(means, "month"), axis=1), 1000, rtol=0.1)
 
 
+@pytest.mark.parametrize("ratio", [1 / 3, 3])
+@pytest.mark.parametrize("shipments", [{19: 5}, {7: 5}, {6: 500}, {18: 3, 19: 3, 20: 3}])
+def test_shipment_in_an_off_season_does_not_make_it_a_stop(shipments, ratio):
+    means = np.array([0] + [500] * 5 + [0] * 7 + [500 * ratio] * 5 + [0] * 6)
+    means[list(shipments)] = list(shipments.values())
+    assert (np.nanmax(select_level(means, "month"), axis=1) > 100).all()
+
+
 def test_stop_at_the_end_of_a_peak_season_is_followed():
     means = ([100] * 2 + [400] * 4 + [100] * 6) + ([100] * 2 + [400] * 4 + [0] * 6)
     np.testing.assert_array_equal(np.nanmax(select_level(means, "month"), axis=1), 0)

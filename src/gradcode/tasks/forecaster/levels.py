@@ -21,6 +21,7 @@ MIN_REOPENED_COUNT = 2  # The consecutive nonzero months that end a level of zer
 MIN_LEVEL_RATIO = 2.5
 MIN_F_STATISTIC = 20
 MIN_EVENT_RATIO = 1.5  # Of a temporary level or its covariates' factors, over the ordinary ones.
+NEGLIGIBLE_FRACTION = 0.05  # Of a season's level. Off-seasons below it are equal.
 MONTH_LAGS = range(28, 32)  # In days.
 COMPARED_PEAK_LENGTH, MAX_PEAK_LENGTH = 5, 10  # In days, before the end of a monthly peak.
 EARLIER_MONTH_LAGS, PEAK_LOOKBACK_LENGTH = (*range(56, 64), *range(84, 93)), 112
@@ -69,7 +70,7 @@ def _average_values(values: np.ndarray, mask: np.ndarray) -> Float64Array:
     return np.asarray(sums / np.where(counts, counts, np.nan))
 
 
-def _compute_medians(values: Float64Array, mask: np.ndarray) -> Float64Array:
+def _compute_medians(values: np.ndarray, mask: np.ndarray) -> Float64Array:
     """Return [sample, 1]: the lower median of the values in mask, or NaN without any."""
     indices = np.maximum(mask.sum(axis=1, keepdims=True) - 1, 0) // 2
     return np.take_along_axis(np.sort(np.where(mask, values, np.nan), axis=1), indices, axis=1)
@@ -236,14 +237,18 @@ def _match_covariate_events(
 
 def _match_seasonal_drops(history: FloatArray, starts: IntegerArray, period: int) -> np.ndarray:
     """Return [sample, 1]: whether the season before has the same drop at the phase of starts: to
-    the same level, or by the same factor after a rise, each judged by MIN_EVENT_RATIO."""
+    the same mean or median, or by the same factor after a rise, by MIN_EVENT_RATIO."""
     offsets, count = np.arange(history.shape[1]) - starts, ceil(MIN_MONTH_COUNT)
-    before, after, earlier_before, earlier_after = (
-        _average_values(history, (offsets >= first) & (offsets < first + count))
+    masks = [
+        (offsets >= first) & (offsets < first + count) & ~np.isnan(history)
         for first in (-count, 0, -period - count, -period)
-    )
+    ]
+    before, after, earlier_before, earlier_after = (_average_values(history, m) for m in masks)
     is_drop = (earlier_before > MIN_LEVEL_RATIO * earlier_after) & (before > after)
-    is_new = _differ_by_ratio(after, earlier_after, MIN_EVENT_RATIO)
+    minimum = NEGLIGIBLE_FRACTION * np.minimum(before, earlier_before)
+    medians = [np.maximum(_compute_medians(history, mask), minimum) for mask in masks[1::2]]
+    is_new = _differ_by_ratio(medians[0], medians[1], MIN_EVENT_RATIO)
+    is_new &= _differ_by_ratio(after, earlier_after, MIN_EVENT_RATIO)
     is_scaled = ~_differ_by_ratio(after * earlier_before, earlier_after * before, MIN_EVENT_RATIO)
     has_risen = before > MIN_EVENT_RATIO * earlier_after
     return np.asarray(is_drop & (~is_new | is_scaled & has_risen))
