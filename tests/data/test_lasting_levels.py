@@ -212,6 +212,13 @@ def test_shipment_in_an_off_season_does_not_make_it_a_stop(shipments, ratio):
     assert (np.nanmax(select_level(means, "month"), axis=1) > 100).all()
 
 
+@pytest.mark.parametrize(("pause_length", "age"), [(2, 6), (4, 9), (4, 11), (6, 10)])
+def test_series_that_does_not_return_from_its_yearly_pause_has_stopped(pause_length, age):
+    ages = np.arange(24, 0, -1)
+    means = 500 * ((ages > age) & ((age - ages) % 12 >= pause_length))
+    np.testing.assert_array_equal(np.nanmax(select_level(means, "month"), axis=1), 0)
+
+
 def test_stop_at_the_end_of_a_peak_season_is_followed():
     means = ([100] * 2 + [400] * 4 + [100] * 6) + ([100] * 2 + [400] * 4 + [0] * 6)
     np.testing.assert_array_equal(np.nanmax(select_level(means, "month"), axis=1), 0)

@@ -114,10 +114,14 @@ def _match_random_zeros(history: FloatArray, starts: IntegerArray, period: int) 
     The F statistic assumes continuous noise, and overstates a run of zeros in a few phases.
     """
     length, is_nonzero, is_counted = history.shape[1], history > 0, ~np.isnan(history)
-    if length >= MIN_SEASON_COUNT * period:
-        padded = np.pad(is_nonzero, ((0, 0), (0, -length % period)))
-        is_active = np.asarray(padded.reshape(len(history), -1, period).any(axis=1))
-        is_counted &= is_active[:, np.arange(length) % period]
+    padded = np.pad(is_nonzero, ((0, 0), (0, -length % period)))
+    is_active = np.asarray(padded.reshape(len(history), -1, period).any(axis=1))
+    is_idle = ~is_active[:, np.arange(length) % period]
+    # Fewer seasons show a schedule if all earlier zeros lie in one pause, of up to half a season.
+    has_gap = ((history == 0) & (np.arange(length) < starts) & ~is_idle).any(axis=1)
+    has_one_pause = (is_active != np.roll(is_active, 1, axis=1)).sum(axis=1) == 2
+    has_schedule = has_one_pause & ~has_gap & (2 * is_active.sum(axis=1) >= period)
+    is_counted &= ~(is_idle & (has_schedule[:, None] | (length >= MIN_SEASON_COUNT * period)))
     masks = [is_counted & ((np.arange(length) >= starts) == flag) for flag in (False, True)]
     counts = np.stack([mask.sum(axis=1, keepdims=True) for mask in masks]).astype(np.float64)
     nonzero_counts = np.stack([(mask & is_nonzero).sum(axis=1, keepdims=True) for mask in masks])
