@@ -143,7 +143,7 @@ def _replace_single_bursts(
     effects, history = features.covariate_effects, windows.history
     adjusted = (remove_effects(effects, windows)[0] if effects else windows).history
     replaced = features.replace_outliers(adjusted)
-    is_unusual = ~find_weekly_peaks(lookback, history.shape[1], features.frequency.week_length)
+    is_unusual = ~find_weekly_peaks(lookback, history.shape[1], features.frequency)
     is_single = is_unusual & (np.abs(replaced) < np.abs(adjusted))
     is_peak_day = _find_peak_days(is_single, features.frequency.season_length)
     phase_means = replace_rare_values(adjusted, is_peak_day, features.season_length)

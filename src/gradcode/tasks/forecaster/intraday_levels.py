@@ -7,7 +7,7 @@ import numpy as np
 
 from gradcode.calendars.frequency import DAY, Frequency
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.forecaster.levels import MIN_STEP_COUNT, find_level_starts
+from gradcode.tasks.forecaster.levels import MIN_STEP_COUNT, compute_medians, find_level_starts
 
 LOOKBACK_WEEK_COUNT = 8  # The default context of a daily table.
 
@@ -25,6 +25,13 @@ def choose_lookback_length(frequency: Frequency, context_length: int) -> int:
     return LOOKBACK_WEEK_COUNT * week_length * is_ambiguous
 
 
+def _average_days(lookback: FloatArray, day_length: int) -> np.ndarray:
+    """Return [sample, day]: the mean of the present values, or NaN without any."""
+    days = lookback.reshape(len(lookback), -1, day_length)
+    counts = (~np.isnan(days)).sum(axis=2)
+    return np.asarray(np.nansum(days, axis=2) / np.where(counts, counts, np.nan))
+
+
 def rescale_earlier_levels(
     history: FloatArray, lookback: FloatArray, frequency: Frequency
 ) -> FloatArray:
@@ -33,9 +40,7 @@ def rescale_earlier_levels(
     Masking would remove the only values of some weekdays. Zeros before a launch stay.
     """
     day_length, week_length = frequency.season_length, frequency.week_length
-    days, day_count = lookback.reshape(len(lookback), -1, day_length), week_length // day_length
-    counts = (~np.isnan(days)).sum(axis=2)
-    means = np.nansum(days, axis=2) / np.where(counts, counts, np.nan)
+    means, day_count = _average_days(lookback, day_length), week_length // day_length
     starts = find_level_starts(means, day_count, MIN_STEP_COUNT)
     # The change lies inside the day with the offset -1 or 0.
     offsets = np.arange(means.shape[1]) - starts
@@ -51,10 +56,23 @@ def rescale_earlier_levels(
     return np.where((offsets < -1) | (offsets <= 0) & is_nearer, rescaled, history)
 
 
-def find_weekly_peaks(lookback: FloatArray, length: int, week_length: int) -> np.ndarray:
+def _raise_earlier_weeks(magnitudes: FloatArray, frequency: Frequency) -> np.ndarray:
+    """Return magnitudes with each lower week at the last one's level, the median of its nonzero
+    daily means, and with NaN on the days before the first nonzero one."""
+    day_length, week_length = frequency.season_length, frequency.week_length
+    means = _average_days(magnitudes, day_length)
+    weeks = means.reshape(-1, week_length // day_length)
+    levels = compute_medians(weeks, weeks > 0).reshape(len(means), -1)
+    ratios = np.fmax(levels[:, -1:] / levels, 1).repeat(week_length, axis=1)
+    has_begun = ((means > 0).cumsum(axis=1) > 0).repeat(day_length, axis=1)
+    return np.where(has_begun, magnitudes * ratios, np.nan)
+
+
+def find_weekly_peaks(lookback: FloatArray, length: int, frequency: Frequency) -> np.ndarray:
     """Return a mask of the last length time steps: those whose value is at most twice that of the
-    same time in most of the earlier weeks."""
-    lags = range(week_length, lookback.shape[1] - length + 1, week_length)
-    earlier = np.abs(np.stack([lookback[:, -length - lag : -lag] for lag in lags]))
-    counts = (2 * earlier >= np.abs(lookback[:, -length:])).sum(axis=0)
+    same time in most of the earlier weeks, at the current level."""
+    magnitudes = _raise_earlier_weeks(np.abs(lookback), frequency)
+    lags = range(frequency.week_length, lookback.shape[1] - length + 1, frequency.week_length)
+    earlier = np.stack([magnitudes[:, -length - lag : -lag] for lag in lags])
+    counts = (2 * earlier >= magnitudes[:, -length:]).sum(axis=0)
     return np.asarray(2 * counts > (~np.isnan(earlier)).sum(axis=0))

@@ -70,7 +70,7 @@ def _average_values(values: np.ndarray, mask: np.ndarray) -> Float64Array:
     return np.asarray(sums / np.where(counts, counts, np.nan))
 
 
-def _compute_medians(values: np.ndarray, mask: np.ndarray) -> Float64Array:
+def compute_medians(values: np.ndarray, mask: np.ndarray) -> Float64Array:
     """Return [sample, 1]: the lower median of the values in mask, or NaN without any."""
     indices = np.maximum(mask.sum(axis=1, keepdims=True) - 1, 0) // 2
     return np.take_along_axis(np.sort(np.where(mask, values, np.nan), axis=1), indices, axis=1)
@@ -230,7 +230,7 @@ def _match_covariate_events(
     masks = [(np.arange(length) >= starts) == flag for flag in (False, True)]
     earlier, later = (_average_values(history, mask) for mask in masks)
     # A mean would make the ordinary factor look like an event after a span with many promotions.
-    old, new = (_compute_medians(factors[:, :length], mask & ~np.isnan(history)) for mask in masks)
+    old, new = (compute_medians(factors[:, :length], mask & ~np.isnan(history)) for mask in masks)
     ratios = np.maximum(old / new, new / old)
     is_explained = ~_differ_by_ratio(earlier, later, MIN_LEVEL_RATIO * ratios) & (
         2 * starts > length
@@ -250,7 +250,7 @@ def _match_seasonal_drops(history: FloatArray, starts: IntegerArray, period: int
     before, after, earlier_before, earlier_after = (_average_values(history, m) for m in masks)
     is_drop = (earlier_before > MIN_LEVEL_RATIO * earlier_after) & (before > after)
     minimum = NEGLIGIBLE_FRACTION * np.minimum(before, earlier_before)
-    medians = [np.maximum(_compute_medians(history, mask), minimum) for mask in masks[1::2]]
+    medians = [np.maximum(compute_medians(history, mask), minimum) for mask in masks[1::2]]
     is_new = _differ_by_ratio(medians[0], medians[1], MIN_EVENT_RATIO)
     is_new &= _differ_by_ratio(after, earlier_after, MIN_EVENT_RATIO)
     is_scaled = ~_differ_by_ratio(after * earlier_before, earlier_after * before, MIN_EVENT_RATIO)
