@@ -219,6 +219,28 @@ def test_series_that_does_not_return_from_its_yearly_pause_has_stopped(pause_len
     np.testing.assert_array_equal(np.nanmax(select_level(means, "month"), axis=1), 0)
 
 
+@pytest.mark.parametrize("ratio", [1 / 3, 3])
+@pytest.mark.parametrize("season_length", [10, 20])
+@pytest.mark.parametrize("age", [8, 20, 31])
+def test_weekly_off_season_after_an_unusual_year_is_no_stop(age, season_length, ratio):
+    ages = np.arange(103, -1, -1)
+    means = 500 * ((ages - age) % 52 < season_length) * np.where(ages < age + 52, ratio, 1)
+    values = get_latest_values(select_level(means, "week"), 52)
+    np.testing.assert_allclose(values.mean(axis=0), means[52:], rtol=0.05)
+
+
+@pytest.mark.parametrize(("pause_length", "age"), [(9, 20), (17, 28), (17, 45), (26, 40)])
+def test_weekly_series_that_does_not_return_from_its_yearly_pause_has_stopped(pause_length, age):
+    ages = np.arange(104, 0, -1)
+    means = 500 * ((ages > age) & ((age - ages) % 52 >= pause_length))
+    np.testing.assert_array_equal(np.nanmax(select_level(means, "week"), axis=1), 0)
+
+
+@pytest.mark.parametrize(("interval", "length"), [("month", 8), ("month", 14), ("week", 30)])
+def test_context_of_about_one_season_or_less_has_no_change(interval, length):
+    assert not np.isnan(select_level([500] * length, interval)).any()
+
+
 def test_stop_at_the_end_of_a_peak_season_is_followed():
     means = ([100] * 2 + [400] * 4 + [100] * 6) + ([100] * 2 + [400] * 4 + [0] * 6)
     np.testing.assert_array_equal(np.nanmax(select_level(means, "month"), axis=1), 0)

@@ -10,7 +10,7 @@ from math import ceil
 import numpy as np
 
 from gradcode._native import kernels
-from gradcode.calendars.frequency import DAY, Frequency, IntegerArray
+from gradcode.calendars.frequency import DAY, WEEK, Frequency, IntegerArray
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.effects import Float64Array
 
@@ -242,7 +242,7 @@ def _match_covariate_events(
 def _match_seasonal_drops(history: FloatArray, starts: IntegerArray, period: int) -> np.ndarray:
     """Return [sample, 1]: whether the season before has the same drop at the phase of starts: to
     the same mean or median, or by the same factor after a rise, by MIN_EVENT_RATIO."""
-    offsets, count = np.arange(history.shape[1]) - starts, ceil(MIN_MONTH_COUNT)
+    offsets, count = np.arange(history.shape[1]) - starts, period // 3
     masks = [
         (offsets >= first) & (offsets < first + count) & ~np.isnan(history)
         for first in (-count, 0, -period - count, -period)
@@ -255,7 +255,15 @@ def _match_seasonal_drops(history: FloatArray, starts: IntegerArray, period: int
     is_new &= _differ_by_ratio(after, earlier_after, MIN_EVENT_RATIO)
     is_scaled = ~_differ_by_ratio(after * earlier_before, earlier_after * before, MIN_EVENT_RATIO)
     has_risen = before > MIN_EVENT_RATIO * earlier_after
-    return np.asarray(is_drop & (~is_new | is_scaled & has_risen))
+    ages = np.arange(history.shape[1], 0, -1)
+    last, earlier_last = (
+        compute_medians(history, (ages > lag) & (ages <= lag + count) & ~np.isnan(history))
+        for lag in (0, period)
+    )
+    # A series has stopped if it stays low in the phases at which the last off-season had ended.
+    has_stopped = (offsets[:, -1:] >= count) & (earlier_last > MIN_LEVEL_RATIO * medians[1])
+    has_stopped &= last <= MIN_EVENT_RATIO * medians[0]
+    return np.asarray(is_drop & (~is_new | is_scaled & has_risen) & ~has_stopped)
 
 
 def _find_reopenings(history: FloatArray, starts: IntegerArray) -> IntegerArray:
@@ -303,7 +311,7 @@ def select_lasting_level(
     if is_monthly := frequency.unit == "month" and frequency.step == 1:
         min_step_count = MIN_MONTH_COUNT
     starts = find_level_starts(history, period, min_step_count)
-    if is_monthly:
+    if is_monthly or (frequency.unit == "second" and frequency.step == WEEK):
         starts *= ~_match_seasonal_drops(history, starts, period)
     if period + min_step_count <= length < 3 * period and period == season_length:
         starts = np.maximum(starts, _find_outage_ends(history, period))
