@@ -260,21 +260,21 @@ def test_hourly_context_loses_the_night_hours_of_a_single_peak_day(tmp_path, day
 @pytest.mark.parametrize("earlier_factor", [1 / 3, 0.1])
 def test_hourly_context_keeps_its_weekly_peak_after_a_rise(tmp_path, earlier_factor, day_count):
     means = DAY_AND_NIGHT * np.where(HOURS // 24 % 7 == 2, 6, 1)
-    targets = means * np.where(HOURS // 24 < 63 - day_count, earlier_factor, 1)
+    targets = means * np.where(63 - day_count > HOURS // 24, earlier_factor, 1)
     np.testing.assert_allclose(read_hourly_context(tmp_path, targets), means[-168:], rtol=0.1)
 
 
 @pytest.mark.parametrize("day_count", [14, 17, 22, 29])
 def test_hourly_context_keeps_its_weekly_peak_after_a_launch(tmp_path, day_count):
     means = DAY_AND_NIGHT * np.where(HOURS // 24 % 7 == 2, 6, 1)
-    targets = means * (HOURS // 24 >= 63 - day_count)
+    targets = means * (63 - day_count <= HOURS // 24)
     np.testing.assert_allclose(read_hourly_context(tmp_path, targets), means[-168:], rtol=0.1)
 
 
 @pytest.mark.parametrize("earlier_factor", [0, 1 / 3])
 @pytest.mark.parametrize("day_count", [8, 15, 22])
 def test_hourly_context_loses_a_single_peak_after_a_rise(tmp_path, day_count, earlier_factor):
-    targets = DAY_AND_NIGHT * np.where(HOURS // 24 < 63 - day_count, earlier_factor, 1)
+    targets = DAY_AND_NIGHT * np.where(63 - day_count > HOURS // 24, earlier_factor, 1)
     context = read_hourly_context(tmp_path, targets * np.where(HOURS // 24 == 58, 6, 1))
     np.testing.assert_allclose(context, DAY_AND_NIGHT[-168:], rtol=0.1)
 
