@@ -12,5 +12,6 @@
   whether a writer still waits, and the second state needs no writer.
   Both states were set up by hand on real processes with ext4. `status` failed in both and `stop` in one; now all commands work.
 - **Test:** `test_start_of_etcd_leaves_the_released_step_free` in `tests/storage/test_disk_space.py`. It replaces an expected failure
-  that required the delay.
+  that required the delay. An independent test found it closer to the promise: it fails without the fix, and catches 4 of 6 other
+  mutations. It has no concurrent writer, as the former one had. A partial `0.tmp` of 45 to 49 MiB still takes the step, but the commands worked.
 - **Cost:** none.
