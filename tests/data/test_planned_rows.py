@@ -283,7 +283,7 @@ NO_RECORDS = pytest.param(
 )
 
 
-@pytest.mark.parametrize("has_records", [True, NO_RECORDS])
+@pytest.mark.parametrize("has_records", [True, False])
 def test_first_target_of_a_week_keeps_the_plan_of_a_skipped_file(tmp_path, has_records):
     (tables := tmp_path / "tables").mkdir()
     write_days(tables / "history.csv", "ab", range(70), [])
@@ -294,6 +294,25 @@ def test_first_target_of_a_week_keeps_the_plan_of_a_skipped_file(tmp_path, has_r
     write_days(tables / "monday.csv", "ab", [70], [])
     run_command("prepare", tables, location, "--append")
     assert count_promotion_days(location) == [6, 6]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A large period has no records")
+def test_first_target_above_the_limit_keeps_the_plan_of_a_skipped_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", 10)
+    test_first_target_of_a_week_keeps_the_plan_of_a_skipped_file(tmp_path, has_records=True)
+
+
+def test_skipped_file_does_not_revert_the_cancellation_of_an_unrecorded_plan(tmp_path):
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "history.csv", "ab", range(70), [])
+    write_days(tables / "plan.csv", "ab", [], range(70, 84), range(71, 77))
+    prepare_table(tables, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    cancellation = write_days(tmp_path / "cancellation.csv", "a", [], range(70, 77))
+    run_command("prepare", cancellation, location, "--append")
+    convert_to_release_0_4_0(location)
+    write_days(tables / "monday.csv", "ab", [70], [])
+    run_command("prepare", tables, location, "--append")
+    assert count_promotion_days(location) == [0, 6]
 
 
 @pytest.mark.parametrize("has_records", [True, NO_RECORDS])

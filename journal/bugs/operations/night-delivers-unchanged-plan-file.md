@@ -5,4 +5,4 @@
 - **Cause:** an append to sums skipped a file without targets only beside a skipped file with targets, and ignored the night's records.
 - **Fix:** it also skips the files without targets that the night has recorded as unchanged.
 - **Test:** `tests/night/test_night_tables.py::test_unchanged_plan_file_does_not_revert_a_cancellation`.
-- **Cost:** in a period without records, such a file no longer restates the plan that a first target replaces (../data/first-target-deletes-plan.md).
+- **Cost:** the skip needs records of the current period (night-skips-plan-of-unrecorded-week.md).

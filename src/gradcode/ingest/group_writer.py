@@ -334,8 +334,8 @@ class GroupWriter:
                     continue
                 key, stored = (self._group.ids[row], column), None
                 if counts[row] > 0 and not settings.overlap.replaces_plans:
-                    actual_totals = (old[1 + column, row], counts[row]) if had_target[row] else None
-                    stored = period.find_record(key, actual_totals)
+                    total = float(old[1 + column, row])
+                    stored = period.find_record(key, total, int(counts[row]), had_target[row])
                 if stored and has_new_target[row] and not adds_rows:
                     changes[key] = merged = merge_rows(
                         period.remove_replaced_rows(stored, rows), rows

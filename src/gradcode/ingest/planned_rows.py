@@ -5,6 +5,7 @@ of exactly that sum. An append that cannot update a record deletes it, and a cel
 ingest/partial_revisions.py. No I/O.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
@@ -54,16 +55,20 @@ class TrackedPeriod(Struct, frozen=True):
     is_future: bool = False  # After the period of the last target.
     last_written_time: int = 0  # The last clock time of the appended files, in any period.
     skipped_times: set[int] = set()  # As stored_times, of the planned rows of skipped files.
+    skipped_plans: dict[tuple[str, int], CellRows] = {}  # Their rows in cells without a record.
 
     def find_record(
-        self, key: tuple[str, int], actual_totals: tuple[float, float] | None
+        self, key: tuple[str, int], total: float, count: int, has_target: bool
     ) -> CellRows | None:
-        """actual_totals are the stored sum and count of the cell, if it has a stored target."""
+        """total, count and has_target describe the stored cell."""
         if key in self.records:
             return self.records[key]
-        if actual_totals and (template := self.records.get(UNRECORDED_CELLS_KEY)):
-            total, count = actual_totals
-            return replace(template, actual_sum=float(total), actual_count=int(count))
+        if has_target and (template := self.records.get(UNRECORDED_CELLS_KEY)):
+            return replace(template, actual_sum=total, actual_count=count)
+        if not has_target and (plan := self.skipped_plans.get(key)):
+            plan_total, plan_count = plan.compute_totals()  # They differ after a correction.
+            if plan_count == count and math.isclose(plan_total, total, rel_tol=1e-6):
+                return plan
         return None
 
     def is_covered(self, rows: list[Row]) -> bool:
@@ -184,6 +189,11 @@ def count_planned_rows(parts: Iterable[dict[int, int]], frequency: Frequency) ->
     indices, positions = np.unique(compute_time_indices(timestamps, frequency), return_inverse=True)
     totals = np.bincount(positions, counts).astype(np.int64)
     return Counter(dict(zip(indices.tolist(), totals.tolist(), strict=True)))
+
+
+def exceeds_record_limit(planned_count: int, series_count: int, column_count: int) -> bool:
+    """Return whether a period with planned_count rows without a target is too large for records."""
+    return (series_count + planned_count) * column_count > MAX_RECORDED_VALUE_COUNT
 
 
 def limit_periods(

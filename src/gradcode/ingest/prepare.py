@@ -95,7 +95,7 @@ from gradcode.ingest.planned_rows import (
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.shared_series import has_shared_series
 from gradcode.ingest.similar_ids import report_similar_ids
-from gradcode.ingest.skipped_plans import attach_table_rows
+from gradcode.ingest.skipped_plans import SkippedPlans
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
 from gradcode.ingest.summed_table import SummedTable, find_stored_times, find_widest_day_bounds
 from gradcode.ingest.table_errors import attribute_errors_to_table, is_table_readable
@@ -683,8 +683,18 @@ class Preparation:
         starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
         is_exclusive = not (options.is_parallel_stage or is_remote_location(self.location))
         overlap, table_splits = OverlapPlan(), summary.splits
+        records, column_count = self._read_cell_records(frequency), len(config.future_columns)
+        stored_count = self.base.manifest.series_count if self.base else 0
+        skipped_plans = SkippedPlans(
+            self.source, table_splits, frequency, stored_count, column_count
+        )
         if config.duplicates == "sum":
-            summary, overlap = self._plan_sums(summary, frequency)
+            unchanged = self._unchanged_indices
+            if self.base and unchanged:
+                timestamps = self._read_base_times(self.base).target_timestamps
+                required = skipped_plans.list_required_files(unchanged, records, timestamps)
+                unchanged = unchanged - required
+            summary, overlap = self._plan_sums(summary, frequency, unchanged)
         elif self.base and (config.overlap or "replace") != "replace":  # Release 0.4.0 stored it.
             overlap = OverlapPlan("error", file_name=self._table, advice=UNSUMMED_ADVICE)
         revised: dict[int, int] = {}
@@ -720,7 +730,6 @@ class Preparation:
         plan = WritePlan(self.location, config, frequency, first, last, *settings)
         plan = replace(plan, unshared_indices=unshared, stored_time_counts=time_counts)
         if has_means and options.expects_appends and len(times.target_timestamps):
-            records = self._read_cell_records(frequency)
             stored_times = self._read_base_times(self.base) if self.base else None
             counts = count_planned_rows(
                 (split.planned_counts for split in summary.splits), frequency
@@ -728,20 +737,18 @@ class Preparation:
             periods = select_periods(
                 records, stored_times, times, counts, frequency, config.frequency
             )
-            stored_count = self.base.manifest.series_count if self.base else 0
-            column_count = len(config.future_columns)
             # A series may have many rows a day. The group keys are a sample of the distinct ids.
             id_count = (len(summary.group_starts) + 1) * get_mean_group_size(1 + column_count)
             daily_row_count = max(summary.daily_target_counts.values(), default=0)
             series_count = max(stored_count, min(daily_row_count, id_count))
             periods = limit_periods(periods, counts, series_count, column_count)
-            periods = attach_table_rows(periods, table_splits, summary.splits)
+            periods = skipped_plans.complete_periods(periods, summary.splits)
             plan = replace(plan, tracked_periods=periods)
         records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
         return summary, replace(plan, records_replacements=records_replacements), times
 
     def _plan_sums(
-        self, summary: TableSummary, frequency: Frequency
+        self, summary: TableSummary, frequency: Frequency, unchanged_indices: set[int]
     ) -> tuple[TableSummary, OverlapPlan]:
         if self._restoration_refusal:
             raise InputError(self._restoration_refusal)
@@ -762,7 +769,7 @@ class Preparation:
             *rules,
             changed_files,
             previous_digests,
-            self._unchanged_indices,
+            unchanged_indices,
             night_table.list_unrecorded_files() if night_table else set(),
         )
         files = added_files.list_added_files(summary, self.files)

@@ -1,28 +1,125 @@
 """Relates the planned rows of the files that an append skips to the tracked periods."""
 
+from collections import defaultdict
+from collections.abc import Set
+
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.calendars.timestamps import get_clock_times
-from gradcode.ingest.planned_rows import TrackedPeriod
+from gradcode.calendars.frequency import Frequency, IntegerArray
+from gradcode.calendars.timestamps import compute_time_indices, get_clock_times
+from gradcode.ingest.overlap import merge_target_ranges
+from gradcode.ingest.planned_rows import (
+    CellRecords,
+    CellRows,
+    TrackedPeriod,
+    count_planned_rows,
+    exceeds_record_limit,
+    group_rows,
+)
+from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.ingest.table_scan import SplitSummary
 
+PlannedValues = list[tuple[tuple[str, int], dict[int, float]]]  # By cell key and clock time.
 
-def attach_table_rows(
-    periods: dict[int, TrackedPeriod],
-    table_splits: list[SplitSummary],
-    written_splits: list[SplitSummary],
-) -> dict[int, TrackedPeriod]:
-    """Return periods with last_written_time and skipped_times."""
-    if not written_splits:
-        return periods
-    written_keys = {split.key for split in written_splits}
-    skipped_splits = [split for split in table_splits if split.key not in written_keys]
-    timestamps = np.array([t for split in skipped_splits for t in split.planned_counts], np.int64)
-    skipped_times = set(get_clock_times(timestamps).tolist())
-    last_timestamps = np.array([split.timestamp_range[1] for split in written_splits])
-    last_time = int(get_clock_times(last_timestamps).max())
-    return {
-        index: replace(period, last_written_time=last_time, skipped_times=skipped_times)
-        for index, period in periods.items()
-    }
+
+def _list_planned_timestamps(splits: list[SplitSummary]) -> IntegerArray:
+    return np.unique(np.array([t for split in splits for t in split.planned_counts], np.int64))
+
+
+class SkippedPlans(Struct, frozen=True):
+    source: RowSource
+    splits: list[SplitSummary]  # Of the whole table.
+    frequency: Frequency
+    series_count: int  # Of the dataset.
+    column_count: int
+
+    def _select_splits(self, splits: list[SplitSummary], index: int) -> list[SplitSummary]:
+        """Return the splits that have planned rows at the time index."""
+        return [
+            split
+            for split in splits
+            if index in compute_time_indices(_list_planned_timestamps([split]), self.frequency)
+        ]
+
+    def _exceeds_limit(self, index: int) -> bool:
+        counts = count_planned_rows((split.planned_counts for split in self.splits), self.frequency)
+        return exceeds_record_limit(counts[index], self.series_count, self.column_count)
+
+    def list_required_files(
+        self, unchanged_indices: Set[int], records: CellRecords, stored_targets: IntegerArray
+    ) -> set[int]:
+        """Return the unchanged files that must restate the plan of the last target's period.
+
+        That period cannot have records: it is too large, or its targets began without them.
+        stored_targets are the timestamps of the dataset's targets.
+        """
+        changed = [split for split in self.splits if split.key[0] not in unchanged_indices]
+        if not (targets := merge_target_ranges(split.target_range for split in changed)):
+            return set()
+        index = targets.compute_index_bounds(self.frequency)[1] - 1
+        unchanged = [split for split in self.splits if split.key[0] in unchanged_indices]
+        timestamps = _list_planned_timestamps(unchanged)
+        timestamps = timestamps[compute_time_indices(timestamps, self.frequency) == index]
+        times = np.unique(get_clock_times(timestamps))
+        if len(times) < 2 or times[-1] <= get_clock_times(stored_targets).max():
+            return set()
+        if index in compute_time_indices(stored_targets, self.frequency):
+            is_required = not records.get(index)
+        else:
+            has_later_plan = times[-1] > get_clock_times(targets.get_timestamps()).max()
+            is_required = has_later_plan and self._exceeds_limit(index)
+        return {split.key[0] for split in self._select_splits(unchanged, index) if is_required}
+
+    def _read_plans(
+        self, splits: list[SplitSummary], index: int, period: TrackedPeriod
+    ) -> dict[tuple[str, int], CellRows]:
+        """Return the planned rows of splits in the cells of period that have no record."""
+        conventions = {split.key: split.conventions for split in self._select_splits(splits, index)}
+        frequency, recorded_keys = self.frequency, set(period.records)
+
+        def read_values(key: SplitKey, parse: SplitParser) -> PlannedValues:
+            result: PlannedValues = []
+            for chunk in filter(None, (batch.chunk for batch in parse(conventions[key]))):
+                is_selected = compute_time_indices(chunk.timestamps, frequency) == index
+                is_selected = is_selected[chunk.time_codes] & np.isnan(chunk.values[0])
+                times = get_clock_times(chunk.timestamps)[chunk.time_codes[is_selected]]
+                ids, codes = chunk.ids.to_pylist(), chunk.series_codes[is_selected]
+                has_target = np.zeros(len(codes), bool)
+                for column, values in enumerate(chunk.values[1:]):
+                    groups = group_rows(codes, times, values[is_selected], has_target)
+                    result += [
+                        ((ids[code], column), {time: value for time, value, _ in rows})
+                        for code, rows in groups.items()
+                        if (ids[code], column) not in recorded_keys
+                    ]
+            return result
+
+        plans = defaultdict[tuple[str, int], dict[int, float]](dict)
+        file_indices = sorted({file_index for file_index, _ in conventions})
+        for part in map_splits(self.source, file_indices, conventions.__contains__, read_values):
+            for key, values in part:
+                plans[key].update(values)
+        return {key: CellRows(planned_rows=sorted(values.items())) for key, values in plans.items()}
+
+    def complete_periods(
+        self, periods: dict[int, TrackedPeriod], written_splits: list[SplitSummary]
+    ) -> dict[int, TrackedPeriod]:
+        """Return periods with the fields that an append of targets needs."""
+        if not (targets := merge_target_ranges(split.target_range for split in written_splits)):
+            return periods
+        written_keys = {split.key for split in written_splits}
+        skipped_splits = [split for split in self.splits if split.key not in written_keys]
+        times = set(get_clock_times(_list_planned_timestamps(skipped_splits)).tolist())
+        last_timestamps = np.array([split.timestamp_range[1] for split in written_splits])
+        last_time = int(get_clock_times(last_timestamps).max())
+        result = {
+            index: replace(period, last_written_time=last_time, skipped_times=times)
+            for index, period in periods.items()
+        }
+        index = targets.compute_index_bounds(self.frequency)[1] - 1
+        if index in result and times and not self._exceeds_limit(index):
+            plans = self._read_plans(skipped_splits, index, result[index])
+            result[index] = replace(result[index], skipped_plans=plans)
+        return result
