@@ -10,3 +10,4 @@
 - **Test:** `test_date_between_shifted_weekly_rows_needs_a_frequency` and `test_start_of_a_quarter_is_refused_for_its_last_business_days`
   in `tests/data/test_covariate_tables.py`.
 - **Cost:** such jobs and forecasts exit 2 until `data.frequency` is set, also if their join happened to be right.
+  A further test found that the changelog's step omitted preparing the dataset again, which it now names.
