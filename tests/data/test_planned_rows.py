@@ -1,6 +1,7 @@
 """Appends to weekly and monthly sums that restate or revise the plan of the current period."""
 
 import random
+import tracemalloc
 from contextlib import nullcontext
 from datetime import timedelta
 from itertools import product
@@ -348,3 +349,33 @@ def test_extended_plan_keeps_the_actual_values_of_a_skipped_file(tmp_path):
     write_days(tables / "plan.csv", "ab", [], range(70, 91))
     run_command("prepare", tables, location, "--append")
     assert count_promotion_days(location) == [7, 7]
+
+
+@pytest.fixture
+def long_plan(tmp_path):
+    """A dataset of 300 series with a daily plan for 30 weeks, and the table of its next day."""
+    ids = [f"lane-{index}" for index in range(300)]
+    table = write_days(tmp_path / "0.csv", ids, range(70), range(70, 280), range(0, 280, 5))
+    prepare_table(table, tmp_path / "dataset", **WEEKLY_SUMS)
+    return tmp_path / "dataset", write_days(tmp_path / "1.csv", ids, [70], [])
+
+
+def test_append_of_one_day_does_not_write_the_records_of_later_weeks(long_plan):
+    location, table = long_plan
+    old_paths = set(location.rglob("*"))
+    run_command("prepare", table, location, "--append")
+    new_paths = set(location.rglob("*")) - old_paths
+    assert sum(path.stat().st_size for path in new_paths if path.is_file()) < 50_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An append decodes all records")
+def test_records_of_later_weeks_fit_the_memory_limit(long_plan):
+    location, table = long_plan
+    run_command("prepare", table, location, "--append")  # Imports the modules.
+    tracemalloc.start()
+    try:
+        run_command("prepare", table, location, "--append", "--memory-mb=4")
+        peak_size = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_size < 4 << 20

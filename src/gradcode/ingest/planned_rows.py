@@ -6,11 +6,12 @@ ingest/partial_revisions.py. No I/O.
 """
 
 import math
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -233,3 +234,18 @@ def merge_records(periods: dict[int, TrackedPeriod], changes: Iterable[CellRecor
         }
         for index, cells in sorted(records.items())
     }
+
+
+def encode_records(records: CellRecords) -> list[bytes]:
+    """Return one zlib stream for each period, so that an unchanged period keeps its blobs."""
+    return [zlib.compress(msgpack.encode({index: cells})) for index, cells in records.items()]
+
+
+def decode_records(data: bytes) -> CellRecords:
+    """data is the concatenated result of encode_records."""
+    records: CellRecords = {}
+    while data:
+        stream = zlib.decompressobj()
+        records |= msgpack.decode(stream.decompress(data), type=CellRecords)
+        data = stream.unused_data
+    return records

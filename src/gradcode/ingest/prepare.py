@@ -14,7 +14,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import numpy as np
-from msgspec import UNSET, Struct, msgpack
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from gradcode.calendars.calendar_check import check_absent_dates, check_shifted_dates
@@ -88,6 +88,8 @@ from gradcode.ingest.partial_revisions import count_stored_times, find_partial_r
 from gradcode.ingest.planned_rows import (
     CellRecords,
     count_planned_rows,
+    decode_records,
+    encode_records,
     limit_periods,
     merge_records,
     select_periods,
@@ -501,12 +503,12 @@ class Preparation:
         if not (base and base.manifest.frequency == frequency and self.old_pointer.planned_rows):
             return {}
         data = read_chunks(base.read_blob, list(self.old_pointer.planned_rows))
-        return msgpack.decode(data, type=CellRecords)
+        return decode_records(data)
 
     def _write_cell_records(self, plan: WritePlan, parts: Sequence[PartSummary]) -> tuple[str, ...]:
         changes = (records for part in parts for records in part.cell_records)
-        records = merge_records(plan.tracked_periods, changes)
-        return tuple(write_chunks(self.location, msgpack.encode(records))) if records else ()
+        streams = encode_records(merge_records(plan.tracked_periods, changes))
+        return tuple(digest for data in streams for digest in write_chunks(self.location, data))
 
     def _get_last_converted_time(self) -> int | None:
         return self.old_pointer.last_converted_time if self.base else None
