@@ -29,3 +29,19 @@ def test_unchanged_plan_stays_in_a_week_without_records(
         assert nights.run_night(night, f"--data={export}") == 0, night
         for week in 10, 11:
             assert count_promotion_days(dataset, week) == [6, 6], night
+
+
+@pytest.mark.parametrize("idle_day", [None, 71])
+@pytest.mark.parametrize("first_planned_day", [70, 71])
+def test_restored_plan_keeps_the_actual_values_of_a_replacing_export(
+    nights, tmp_path, first_planned_day, idle_day
+):
+    """Each day with a target has an unplanned promotion."""
+    nights.job_file.write_text(WEEKLY_PLANS + '\noverlap = "replace"')
+    plan = write_days(tmp_path / "plan.csv", "ab", [], range(first_planned_day, 84), [75])
+    for night, stop in enumerate(range(first_planned_day, 75), 1):
+        days = [day for day in range(stop) if day != idle_day]
+        history = write_days(tmp_path / "history.csv", "ab", days, [], range(70, 75))
+        assert nights.run_night(night, f"--data={history}", f"--data={plan}") == 0, night
+        expected_count = 1 + sum(day >= 70 for day in days)
+        assert count_promotion_days(nights.state / "dataset") == [expected_count] * 2, night

@@ -8,4 +8,4 @@
 - **Fix:** a record keeps the times at which a row with a target has replaced a planned one, and a restoration omits its planned rows of those times.
   It also keeps the stored means outside the replaced spans, unless it has a target there. idle-series-blocks-plan-table.md in ../data has the seeded comparison.
 - **Test:** `tests/night/test_night_tables.py::test_unchanged_plan_is_accepted_after_an_actual_value_has_differed` and `test_restored_plan_keeps_the_actual_values_of_earlier_weeks`.
-- **Cost:** the refusal remains where a replacing rule restates the week's targets, because the plan's elapsed days may then be a correction.
+- **Cost:** None. night-restores-plan-over-replacing-export.md extends the fix to the replacing rules.

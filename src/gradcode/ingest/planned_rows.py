@@ -37,6 +37,7 @@ class CellRows(Struct, frozen=True, array_like=True):
     last_actual_time: int | None = None
     planned_rows: list[tuple[int, float]] = []  # The time and the value of each other row.
     superseded_times: list[int] = []  # Of the planned rows that rows with a target have replaced.
+    withdrawn_times: list[int] = []  # Of the other planned rows that a replaced sum has lost.
 
     def compute_totals(self) -> tuple[float, int]:
         """Return the sum and the count of all rows."""
@@ -85,7 +86,13 @@ class TrackedPeriod(Struct, frozen=True):
             if time > self.last_written_time
             or (time not in times and time - time % self.resolution in self.skipped_times)
         ]
-        return CellRows(planned_rows=remaining_rows)
+        known_times = {
+            *dict(stored.planned_rows),
+            *stored.superseded_times,
+            *stored.withdrawn_times,
+        }
+        withdrawn_times = sorted(known_times - dict(remaining_rows).keys())
+        return CellRows(planned_rows=remaining_rows, withdrawn_times=withdrawn_times)
 
 
 def group_rows(
@@ -107,17 +114,19 @@ def merge_rows(stored: CellRows, rows: list[Row]) -> CellRows | None:
     planned = sorted((time, value) for time, value, has_target in rows if not has_target)
     actual = [(time, value) for time, value, has_target in rows if has_target]
     last_times = [] if stored.last_actual_time is None else [stored.last_actual_time]
-    new_times = dict(planned).keys() - dict(stored.planned_rows).keys()
+    known_times = {*dict(stored.planned_rows), *stored.withdrawn_times}
+    new_times = dict(planned).keys() - known_times
     if any(time <= last_time for time in new_times for last_time in last_times):
         return None
     times = {row[0] for row in rows}
-    superseded_times = dict(stored.planned_rows).keys() & dict(actual).keys()
+    superseded_times = known_times & dict(actual).keys()
     return CellRows(
         stored.actual_sum + sum(value for _, value in actual),
         stored.actual_count + len(actual),
         max([*last_times, *(time for time, _ in actual)], default=None),
         sorted([*planned, *(row for row in stored.planned_rows if row[0] not in times)]),
         sorted({*stored.superseded_times, *superseded_times}),
+        [time for time in stored.withdrawn_times if time not in times],
     )
 
 
