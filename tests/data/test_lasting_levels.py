@@ -229,6 +229,13 @@ def test_weekly_off_season_after_an_unusual_year_is_no_stop(age, season_length, 
     np.testing.assert_allclose(values.mean(axis=0), means[52:], rtol=0.05)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the drops are not a year apart")
+def test_weekly_season_that_came_a_month_earlier_is_kept():
+    ages = np.arange(103, -1, -1)
+    means = 500 * ((ages >= 58) & (ages < 68)) + 1500 * ((ages >= 10) & (ages < 20))
+    assert (np.nanmax(select_level(means, "week"), axis=1) > 0).all()
+
+
 @pytest.mark.parametrize(("pause_length", "age"), [(9, 20), (17, 28), (17, 45), (26, 40)])
 def test_weekly_series_that_does_not_return_from_its_yearly_pause_has_stopped(pause_length, age):
     ages = np.arange(104, 0, -1)
