@@ -27,6 +27,7 @@ from gradcode.errors import GradcodeError, StoreUnavailable
 from gradcode.jobs.catalog import JobIndex, read_ledger
 from gradcode.jobs.export_archive import add_export_archive
 from gradcode.monitoring.outcome import assess_outcome
+from gradcode.schema.position import LogPosition
 from gradcode.schema.quality import QualityVerdict
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.database import Database
@@ -110,6 +111,15 @@ def test_version_on_one_disk_is_shown_only_if_it_may_have_been_saved(replicas, t
     assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT
     shutil.rmtree(replicas[2])
     assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT
+
+
+def test_position_reveals_that_two_replicas_have_lost_the_last_version(replicas):
+    with closing(Database(replicas[0])) as database:
+        position = LogPosition((database.state.history,), {"job": (STEP_COUNT, "")})
+    assert not OfflineLog(replicas).describe_lost_entry(position)
+    for replica in replicas[1:]:
+        truncate_log(replica, STEP_COUNT - 1)
+    assert f"logs end at {STEP_COUNT - 1}" in OfflineLog(replicas).describe_lost_entry(position)
 
 
 def test_validation_that_raises_fails_the_gate_but_not_the_export(

@@ -194,7 +194,7 @@ class OfflineLog:
                 if state := _read_database(directory, _StateReader.read_state):
                     histories.add((state.history,))
         for name, (index, _) in position.entries.items():
-            last_index = self.read_stream(name, includes_unsaved=True).last_index
+            last_index = self.read_stream(name).last_index
             if position.recovery_ids in histories and last_index < index:
                 return f"entry {index} of {name!r} was saved, but the logs end at {last_index}"
         return ""
