@@ -1,4 +1,4 @@
-"""A hook gets the gradient of its shard's own loss, as in DistributedDataParallel."""
+"""A parameter's hook gets the gradient of its shard's own loss, as in DistributedDataParallel."""
 
 import pytest
 from pytorch.test_user_code import write_files
@@ -36,7 +36,7 @@ def create_model():
         model.layer.register_full_backward_hook(lambda _, x, y: (clip_gradient(x[0]),))
     return Training(model, None, [(torch.tensor(20.0 * (i % PERIOD == 0)),) for i in range(300)])
 """
-OPEN_CASE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no API lists such hooks")
+OPEN_CASE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook gets a weight")
 
 
 def compute_bias_gradient(directory, hook, limit, period=1, version=1, **options):
@@ -47,7 +47,11 @@ def compute_bias_gradient(directory, hook, limit, period=1, version=1, **options
 
 
 @pytest.mark.parametrize(
-    "hook", ["parameter", "accumulation", "module", pytest.param("activation", marks=OPEN_CASE)]
+    "hook",
+    [
+        *("parameter", "accumulation"),
+        *(pytest.param(name, marks=OPEN_CASE) for name in ("module", "activation")),
+    ],
 )
 def test_clip_has_its_own_limit(tmp_path, hook):
     gradient = compute_bias_gradient(tmp_path, hook, 0.5, loss_reduction="shard_mean")
@@ -59,3 +63,37 @@ def test_clip_has_its_own_limit(tmp_path, hook):
 def test_clip_that_treats_all_shards_equally_passes_the_checks(tmp_path, limit, expected, period):
     gradient = compute_bias_gradient(tmp_path, "parameter", limit, period, version=4)
     assert gradient == pytest.approx(expected)
+
+
+SAMPLE_SOURCE = """
+import torch
+from torch import nn
+
+def clip_gradient(gradient):
+    return gradient.clamp(-0.1, 0.1)  # A batch of 64 samples has gradients of 1 / 64.
+
+class Model(nn.Module):
+    def __init__(self, hook):
+        super().__init__()
+        self.bias, self.layer, self.hook = nn.Parameter(torch.zeros(())), nn.Identity(), hook
+        if hook == "module":
+            self.layer.register_full_backward_hook(lambda _, x, y: (clip_gradient(x[0]),))
+        else:
+            self.bias.register_hook(lambda gradient: None)
+
+    def forward(self, x):
+        outputs = self.layer(self.bias + x)
+        if self.hook == "activation" and outputs.requires_grad:
+            outputs.register_hook(clip_gradient)
+        return outputs.mean()
+
+def create_model(hook):
+    return Model(hook), None, [(torch.ones(()),)] * 300
+"""
+
+
+@pytest.mark.parametrize("hook", ["module", "activation"])
+def test_activation_of_a_sample_has_the_gradient_of_the_whole_batch(tmp_path, hook):
+    write_files(tmp_path, {"model.py": SAMPLE_SOURCE})
+    spec = prepare_job(tmp_path, "create_model", {"hook": hook}, file=tmp_path / "model.py")
+    assert compute_batch_gradient(spec, load_task(spec), version=1)[1][0] == pytest.approx(1)

@@ -219,6 +219,33 @@ def test_uncalled_hook_that_changes_the_training_is_refused(hook, statement):
         check_hooks(module=f"def {hook}(self, *arguments):\n    {statement}")
 
 
+MODE_HOOK = "def {0}(self):\n    {1}.eval()\n    print(self.bias)\n    {1}.train()"
+
+
+def test_hook_that_ends_the_evaluation_mode_of_the_factory_is_refused():
+    module = MODE_HOOK.format("on_train_epoch_start", "self")
+    with pytest.raises(InputError, match="may change the training with"):
+        check_hooks(module=module, result="module.eval(), Data()")
+
+
+@pytest.mark.parametrize(
+    ("hook", "receiver"), [("on_train_epoch_end", "self.layer"), ("on_validation_end", "self")]
+)
+def test_hook_may_restore_the_modes_within_a_module_in_evaluation_mode(hook, receiver):
+    result = "(module.eval().layer.train() and module), Data()"
+    check_hooks(module=MODE_HOOK.format(hook, receiver), result=result)
+
+
+def test_copy_option_of_a_table_does_not_apply_to_an_estimator():
+    module = """
+        def on_train_epoch_end(self):
+            import pandas, sklearn.decomposition
+            points = sklearn.decomposition.PCA(2).fit_transform(self.layer.weight.detach().numpy())
+            print(pandas.DataFrame(points, copy=False))
+    """
+    check_hooks(module=module)
+
+
 def test_backward_pass_is_accepted_where_the_trainer_discards_its_gradient():
     check_hooks(module="def on_train_epoch_end(self):\n    (2 * self.bias).backward()")
 
@@ -253,6 +280,13 @@ def test_warm_start_is_refused_if_the_loss_reads_a_copy_of_the_earlier_weights(t
         prepare_warm_start(
             tmp_path, "self.anchor = self.bias.detach().clone()", "(self.bias - self.anchor) ** 2"
         )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check is a second call")
+def test_warm_start_is_refused_if_only_the_first_call_of_a_hook_copies_the_weights(tmp_path):
+    statement = "self.anchor = getattr(self, 'anchor', self.bias.detach().clone())"
+    with pytest.raises(InputError, match="load the weights in the factory"):
+        prepare_warm_start(tmp_path, statement, "(self.bias - self.anchor) ** 2")
 
 
 @pytest.mark.parametrize(

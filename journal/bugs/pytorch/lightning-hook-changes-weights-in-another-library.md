@@ -15,4 +15,5 @@
   They now follow NumPy's rule, and such an option is refused.
   That at first refused `wavfile.write` and an unused `fit_transform`, as an independent test found; both pass again.
   So does a hook with NumPy's `astype(copy=False)` in another statement: only the options of calls into those three libraries count.
-  That missed an option from `dict(copy=False)` or `partial`. Now only the options of NumPy's functions, `astype` and `to` are exempt.
+  That missed an option from `dict(copy=False)` or `partial`. Those two count too. A rule for nearly all calls refused
+  `DataFrame(points, copy=False)`, as an independent test found (`test_copy_option_of_a_table_does_not_apply_to_an_estimator`).

@@ -74,7 +74,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     runs_lightning_hooks: bool = True  # Such as configure_optimizers, on each node and in predict.
     clips_constant_covariates: bool = True  # A later value of a column that was constant.
     keeps_frozen_modes: bool = True  # Also if the factory's whole model is in evaluation mode.
-    scales_after_hooks: bool = True  # A gradient hook gets the gradient of the shard's own loss.
+    scales_after_hooks: bool = True  # A parameter's hook gets the gradient of the shard's loss.
     checks_library_models: bool = True  # Refuses an option of a library that changes the forecast.
 
     # Storage.

@@ -21,7 +21,6 @@ from gradcode.tasks.pytorch.divisor import (
     list_counted_terms,
     list_sample_terms,
 )
-from gradcode.tasks.pytorch.loss_terms import LossTerm
 from gradcode.tasks.pytorch.loss_weights import has_changed_weights, list_varied_keys
 from gradcode.tasks.pytorch.manifest import LossStructure, ModelLayout
 from gradcode.tasks.pytorch.numerics import OperatorPolicy
@@ -71,17 +70,13 @@ def _derive_ratios(parts: list[Part], penalties: Penalties) -> tuple[float, ...]
     return tuple(rows[0]) if is_proportional else ()
 
 
-def _have_equal_counts(parts: list[Part], whole: Part, penalties: Penalties) -> bool:
-    def are_sums_equal(tables: list[list[LossTerm]]) -> bool:
-        expected, *counts = (fsum(term.unclamped_count for term in terms) for terms in tables)
-        tolerance = MAX_RELATIVE_ERROR
-        return isclose(fsum(counts), expected, rel_tol=tolerance, abs_tol=tolerance)
-
-    tables = [list_counted_terms(part.terms, penalties) for part in (whole, *parts)]
-    # A loop may add any number of terms that share one count.
-    return are_sums_equal(tables) or (
-        all(map(has_one_count, tables)) and are_sums_equal([terms[:1] for terms in tables])
-    )
+def _have_equal_counts(
+    parts: list[Part], whole: Part, penalties: Penalties, max_term_count: int | None = None
+) -> bool:
+    tables = [list_counted_terms(x.terms, penalties)[:max_term_count] for x in (whole, *parts)]
+    expected = fsum(term.unclamped_count for term in tables[0])
+    actual = fsum(term.unclamped_count for terms in tables[1:] for term in terms)
+    return isclose(actual, expected, rel_tol=MAX_RELATIVE_ERROR, abs_tol=MAX_RELATIVE_ERROR)
 
 
 def _has_additive_structure(
@@ -118,16 +113,6 @@ def _is_inconclusive(comparison: ShardComparison, batches: list[SplitBatch]) -> 
         or any(batch.is_padded for batch in batches)
         or any(batch.is_random and depends_on_seed(batch) for batch in batches)
     )
-
-
-def _has_only_counts(comparison: ShardComparison, batch: SplitBatch, penalties: Penalties) -> bool:
-    """Return whether each term has a count, but the comparison has no finite gradient.
-
-    Constant noise may have caused that, or the initial running statistics of raw inputs.
-    """
-    terms = list_sample_terms(batch.whole.terms, penalties)
-    is_counted = all(term.has_count and term.clamped_count for term in terms)
-    return is_counted and not np.isfinite(comparison.compute_gradient(batch.whole)).all()
 
 
 def _add_checked_keys(
@@ -204,7 +189,12 @@ def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) ->
 
     # Where no batch has a target, all gradients are zero, and only the counts show max(count, 1).
     has_additive_counts = all(_have_equal_counts(x.shards, x.whole, penalties) for x in batches)
-    is_countable = not conflicts and (has_additive_counts or bool(by_counts.per_sample))
+    # A loop may add any number of terms that share one count. Only equal gradients then show that
+    # no factor depends on that number, so an inconclusive trial needs has_additive_counts.
+    has_shared_count = all(_have_equal_counts(x.shards, x.whole, penalties, 1) for x in batches)
+    is_countable = not conflicts and (
+        has_additive_counts or has_shared_count or bool(by_counts.per_sample)
+    )
     if is_countable and has_equal_gradients(by_counts):
         return _add_checked_keys(comparison, parts, by_counts)
     if has_equal_gradients(by_samples):
@@ -216,16 +206,12 @@ def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) ->
     is_inconclusive = _is_inconclusive(comparison, batches) or (
         not has_additive_counts and any(batch.is_random for batch in batches)
     )
-    has_only_counts = all(_has_only_counts(comparison, batch, penalties) for batch in batches)
-    if (is_inconclusive or has_only_counts) and _has_additive_structure(
-        comparison, batches, penalties
-    ):
+    if is_inconclusive and _has_additive_structure(comparison, batches, penalties):
         structure = by_samples if has_mean_per_sample else by_counts
-        structure = replace(structure, is_comparable=not is_inconclusive)
         checks = comparison.has_batch_dependent_weights, comparison.has_normalized_weights
         has_dependent_weights = any(check(x, structure) for check in checks for x in batches)
         if not (has_dependent_weights or any(map(comparison.has_ranked_samples, batches))):
-            return _add_checked_keys(comparison, parts, structure)
+            return _add_checked_keys(comparison, parts, replace(structure, is_comparable=False))
     raise InputError(NOT_ADDITIVE_MESSAGE)
 
 

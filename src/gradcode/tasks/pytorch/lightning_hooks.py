@@ -68,10 +68,12 @@ def _list_uncalled_hooks(loss: LightningLoss) -> Iterator[tuple[Any, str]]:
                 yield owner, name
 
 
-def _check_hook(owner: Any, name: str, read_attributes: set[str]) -> None:
+def _check_hook(owner: Any, name: str, read_attributes: set[str], is_root_training: bool) -> None:
     packages = (*LIGHTNING_PACKAGES, *LIBRARY_PACKAGES)
     is_evaluating = name.startswith(EVALUATION_PREFIXES)
-    finder = SideEffectFinder(read_attributes, packages, is_evaluating, name in GRADIENT_HOOKS)
+    finder = SideEffectFinder(
+        read_attributes, packages, is_evaluating, name in GRADIENT_HOOKS, is_root_training
+    )
     if statement := finder.find_statement(getattr(owner, name)):
         subject = f"{type(owner).__name__}.{name}"
         raise InputError(f"{subject} may change the training with `{statement}`, but {ADVICE}")
@@ -86,7 +88,7 @@ def _check_callbacks(loss: LightningLoss) -> None:
             function = getattr(getattr(callback, name), "__func__", None)
             is_skipped = isinstance(callback, reporting_types) and not is_overridden(callback, name)
             if function is not getattr(package.Callback, name) and not is_skipped:
-                _check_hook(callback, name, set())
+                _check_hook(callback, name, set(), loss.module.training)
 
 
 def _logs_name(hook: Any, name: str | None) -> bool:
@@ -153,7 +155,7 @@ def check_lightning_hooks(training: Training) -> None:
             if has_forecasts and training.forecast is None:
                 raise InputError(f"{subject} is not called for this library; override forward")
         elif not name.startswith(inactive_prefixes):
-            _check_hook(owner, name, read_attributes)
+            _check_hook(owner, name, read_attributes, loss.module.training)
             if _logs_name(getattr(owner, name), loss.monitored_name):
                 raise InputError(
                     f"{subject} logs {loss.monitored_name}, which ReduceLROnPlateau monitors, but "

@@ -3,7 +3,7 @@
 import inspect
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from itertools import combinations
 from typing import Any
 
@@ -129,6 +129,16 @@ def _leave_evaluation_mode(training: Training, keeps_frozen_modes: bool) -> None
     root.train()
     for item in kept_modules:
         item.training = False
+
+
+@contextmanager
+def _divide_before_hooks(parameter: torch.Tensor, divisor: float) -> Iterator[None]:
+    """Divide the gradient of parameter by divisor before its other hooks run."""
+    with parameter.register_hook(lambda x: None if x is None else x / divisor):
+        hooks = parameter._backward_hooks or {}
+        for key in list(hooks)[:-1]:  # Autograd ignores OrderedDict.move_to_end.
+            hooks[key] = hooks.pop(key)
+        yield
 
 
 class FlatModel:
@@ -358,19 +368,19 @@ class FlatModel:
                 return name
         return None
 
-    def _has_gradient_hooks(self) -> bool:
-        return any(
-            item._backward_hooks or item._post_accumulate_grad_hooks
-            for item in self.parameters.values()
-        ) or any(x._backward_hooks or x._backward_pre_hooks for x, _ in self._training_flags)
-
     def run_backward(self, loss: torch.Tensor, weight: float) -> None:
-        """Set the gradients to weight times those of loss. A hook gets the unweighted ones."""
-        if not (self._rules.scales_after_hooks and self._has_gradient_hooks()):
+        """Set the gradients to weight times those of loss. Hooks of parameters get no weight."""
+        hooked_parameters = [
+            item
+            for item in self.parameters.values()
+            if item._backward_hooks or item._post_accumulate_grad_hooks
+            if item.requires_grad and weight and self._rules.scales_after_hooks
+        ]
+        with ExitStack() as stack:
+            for parameter in hooked_parameters:
+                stack.enter_context(_divide_before_hooks(parameter, weight))
             (loss * weight).backward()
-            return
-        loss.backward()
-        for parameter in self.parameters.values():
+        for parameter in hooked_parameters:
             if parameter.grad is not None:
                 parameter.grad = parameter.grad * weight
 

@@ -188,9 +188,9 @@ def _list_imported_packages(nodes: Iterable[ast.AST]) -> dict[str, str]:
     return packages
 
 
-def _list_restored_mode_changes(definition: Definition) -> set[ast.AST]:
+def _list_restored_mode_changes(definition: Definition) -> set[ast.expr]:
     """Return each x.eval() that x.train() follows in the same block, and that x.train()."""
-    calls: set[ast.AST] = set()
+    calls: set[ast.expr] = set()
     for block in [getattr(node, "body", None) for node in ast.walk(definition)]:
         texts = [
             (ast.unparse(item), item.value)
@@ -212,12 +212,14 @@ class SideEffectFinder:
         skipped_packages: Collection[str],
         is_evaluating: bool,
         keeps_gradients: bool,
+        is_root_training: bool,
     ) -> None:
         """is_evaluating: the Trainer calls eval() before the hook, and restores the modes later.
 
         keeps_gradients: the optimizer's step follows the hook before any zero_grad.
+        is_root_training: the mode in which the factory has returned the LightningModule.
         """
-        self.keeps_gradients = keeps_gradients
+        self.keeps_gradients, self.is_root_training = keeps_gradients, is_root_training
         self.read_attributes, self.is_evaluating = read_attributes, is_evaluating
         self._shared_results: dict[tuple[FunctionType, int], bool] = {}
         self._skipped_packages = skipped_packages  # Their hooks only report.
@@ -367,8 +369,9 @@ class _Scope:
             keywords = [
                 keyword
                 for call in self._nodes
-                if isinstance(call, ast.Call) and self._find_package(call) != "numpy"
-                if _get_called_name(call) not in ("astype", "to")
+                if isinstance(call, ast.Call)
+                if self._find_package(call) in OVERWRITING_PACKAGES
+                or _get_called_name(call) in ("dict", "partial")
                 for keyword in call.keywords
             ]
             if any(map(self._is_weight, outputs)) or any(map(permits_overwrite, keywords)):
@@ -509,8 +512,16 @@ class _Scope:
                 return not self._may_modify(receiver)
         return False
 
+    def _may_restore_modes(self, call: ast.expr) -> bool:
+        """Return whether train() on the receiver of call may give it the modes that it had."""
+        if self._finder.is_root_training or self._finder.is_evaluating:
+            return True
+        module = self._resolve_value(getattr(getattr(call, "func", call), "value", call))
+        return isinstance(module, torch.nn.Module) and all(x.training for x in module.modules())
+
     def find_statement(self) -> str | None:
-        restored_calls = _list_restored_mode_changes(self._definition)
+        mode_changes = _list_restored_mode_changes(self._definition)
+        restored_calls = set(filter(self._may_restore_modes, mode_changes))
         cleared_lists = [
             target
             for node in self._nodes
