@@ -232,7 +232,6 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A slow restore of the authority withdrew its tokens for good (open in part)](bugs/security/restore-withdraws-live-tokens.md)
 - [A leader that lost 10 to 30% of its packets keeps the lease (open)](bugs/storage/lossy-leader-keeps-its-lease.md)
 - [An operator's old key stayed valid after a new enrollment (open in part)](bugs/security/operator-keeps-old-key.md)
-- [Open: a plan is refused after a history that ends within a week](bugs/data/plan-after-unplanned-week-is-refused.md)
 - [The records of planned rows took ten times the memory of an append (open: the refusal above their limit)](bugs/data/planned-rows-exceed-memory-limit.md)
 - [A monthly lane that rose or reopened was forecast at its former level (open in part)](bugs/forecaster/monthly-rise-or-reopening-is-missed.md)
 - [An hourly table misses a weekly peak of two hours (open)](bugs/forecaster/short-weekly-peak-is-missed.md)
@@ -240,20 +239,31 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`jobs` lists a job as exportable whose inputs are lost (open)](bugs/storage/job-without-inputs-is-listed.md)
 - [After a change of its code, a worse PyTorch model replaced `current` (open in part)](bugs/operations/night-scores-previous-model-with-new-code.md)
 - [A planned change of a constant covariate doubled a PyTorch forecast (open for small values)](bugs/pytorch/constant-covariate-is-unbounded-input.md)
-- [A plan is refused while one series has no target in the current week (open)](bugs/data/idle-series-blocks-plan-table.md)
 - [Demand that built up in a flagged peak season was forecast to last (open in part)](bugs/forecaster/peak-that-builds-up-is-continued.md)
-- [Nights refuse an unchanged plan after an actual value has differed from it (open)](bugs/operations/night-refuses-unchanged-plan.md)
-- [An unreadable first table holds back the valid ones (open)](bugs/operations/night-unreadable-first-table-holds-back-others.md)
 - [A restart of a worker or relay renews its bit budget (open)](bugs/protocol/restart-renews-bit-budgets.md)
-- [After an address exchange, one revocation bars both addresses (open)](bugs/security/revocation-bars-exchanged-address.md)
-- [etcd takes each released step of a withheld reserve (open)](bugs/storage/etcd-takes-released-reserve.md)
-- [Beside a withheld reserve, a frozen etcd member is never replaced (open)](bugs/storage/frozen-member-beside-withheld-reserve.md)
+- [After an address exchange, one revocation bars both addresses (open in part)](bugs/security/revocation-bars-exchanged-address.md)
 - [An interrupted `submit` keeps the inputs of later jobs for a day (open)](bugs/storage/interrupted-submit-keeps-later-inputs.md)
+- [A lane that began on 31 May got one day's volume for June (open in part)](bugs/forecaster/first-period-of-launch-is-partial.md)
+- [An extended plan file overwrites the actual covariates of skipped files (open)](bugs/data/extended-plan-overwrites-actual-values.md)
+- [In a growing directory, each Monday's file deleted that week's plan (open in part)](bugs/data/first-target-deletes-plan.md)
+- [Under `replace`, a new day beside a correction replaced the sum of its week (open in part)](bugs/data/new-day-beside-correction-replaces-its-week.md)
+- [With a plan of several weeks, an append wrote 170 times its size, and exceeds `--memory-mb` (open in part)](bugs/data/planned-rows-inflate-appends.md)
+- [The second half of a week's plan replaced the first (open in part)](bugs/data/second-half-of-plan-replaces-first.md)
+- [A seasonal weekly lane was forecast as 0 for its next season (open in part)](bugs/forecaster/weekly-off-season-is-taken-for-a-stop.md)
+- [With sums, a first night skipped a file that had returned to its earlier bytes (open in part)](bugs/operations/first-night-skips-reverted-file-of-sums.md)
+- [A gradient hook clips at the shard count times its limit (open in part)](bugs/pytorch/gradient-hook-gets-a-scaled-gradient.md)
+- [An uncalled Lightning hook that runs a pass is accepted (open in part)](bugs/pytorch/lightning-hook-runs-a-pass.md)
+- [A Lightning warm start loads its weights after the starting hooks (open in part)](bugs/pytorch/lightning-warm-start-follows-the-starting-hooks.md)
+- [A mean is refused if the trial's comparison has no finite gradient (open)](bugs/pytorch/non-finite-comparison-refuses-a-mean.md)
+- [A sum of a varying number of terms over one count is refused (open in part)](bugs/pytorch/varying-number-of-terms-is-refused.md)
+- [On a full disk, etcd can lack the room to restart for a minute (open)](bugs/storage/etcd-restarts-without-room-for-its-log.md)
 
 ### Fixed or refuted
 
 #### Data
 
+- [A plan was refused after a history that ended within a week](bugs/data/plan-after-unplanned-week-is-refused.md)
+- [A plan was refused while one series had no target in the current week](bugs/data/idle-series-blocks-plan-table.md)
 - [A window that starts inside a week's first day dropped that day's earlier rows](bugs/data/rows-18-window-inside-first-day-of-week.md)
 - [A1: an append with a lower UTC offset moved the history](bugs/data/a1-new-utc-offset-moves-history.md)
 - [A2: a month-to-date file was summed again each night; partial copies under a new name](bugs/data/a2-grown-file-is-summed-again.md)
@@ -348,6 +358,10 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [One planned row in a growing directory became the mean of its week](bugs/data/planned-row-beside-skipped-files.md)
 - [One depot's complete plan blocked a growing directory](bugs/data/complete-plan-blocks-directory.md)
 - [The limit of the planned rows counted a day's shipments as series](bugs/data/shipments-count-as-series-in-plan-limit.md)
+- [A changed file of a directory dropped the rows that an unchanged one had in its last period](bugs/data/changed-file-drops-rest-of-period.md)
+- [A corrected target deleted the plan of the rest of its week](bugs/data/corrected-target-deletes-plan.md)
+- [One planned day became the mean of its week](bugs/data/one-planned-day-becomes-weekly-mean.md)
+- [Withdrawn planned rows stayed in a week that an export replaced](bugs/data/withdrawn-plan-stays-in-replaced-week.md)
 
 #### Forecaster
 
@@ -398,7 +412,6 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`predict` refused an empty column that has a default](bugs/forecaster/empty-column-is-refused.md)
 - [A promotion that triples all lanes was fitted as offsets](bugs/forecaster/factor-is-fitted-as-offsets.md)
 - [The fallback replaced right forecasts of a weekend and of a monthly peak](bugs/forecaster/fallback-ignores-calendar-phase.md)
-- [A lane that began on 31 May got one day's volume for June](bugs/forecaster/first-period-of-launch-is-partial.md)
 - [Ids saved as 1001.0 matched no series](bugs/forecaster/float-ids-match-no-series.md)
 - [`--group-by` changed the key of a covariate table](bugs/forecaster/group-by-changes-join.md)
 - [A half-hourly Monday was forecast as zero](bugs/forecaster/half-hourly-context-is-two-days.md)
@@ -420,6 +433,15 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A series with a recent change of level got the monthly peak of other series](bugs/forecaster/drop-gets-false-monthly-peak.md)
 - [The month after a declared closure got a factor of 1,000](bugs/forecaster/reopening-gets-factor-of-1000.md)
 - [A seasonal monthly lane was forecast as 0 for its next season](bugs/forecaster/off-season-is-taken-for-a-stop.md)
+- [The horizon's last time step ignored the covariate of the next one](bugs/forecaster/last-step-ignores-next-covariate.md)
+- [With `model.quantiles = [0.5, 0.9]`, `mean` was the median](bugs/forecaster/mean-without-a-lower-quantile.md)
+- [A monthly history of local midnights in UTC joined a calendar one month late](bugs/forecaster/monthly-utc-midnights-join-late.md)
+- [One small shipment in an off-season made the next season 0](bugs/forecaster/off-season-shipment-hides-season.md)
+- [An hourly lane lost its weekly peak day for four weeks after its volume tripled](bugs/forecaster/rise-hides-weekly-peak.md)
+- [A monthly lane that dropped twice, a year apart, was forecast 5 to 10 times too high](bugs/forecaster/second-drop-is-taken-for-a-season.md)
+- [Beside a history with shifted dates, a calendar closed the wrong week, or no quarter](bugs/forecaster/shifted-history-joins-wrong-period.md)
+- [A new lane's whole first month was replaced by 30 times one shipment](bugs/forecaster/whole-first-month-is-replaced.md)
+- [A discontinued monthly lane with a yearly pause was forecast to ship again](bugs/forecaster/yearly-pause-hides-discontinuation.md)
 
 #### Jobs
 
@@ -548,6 +570,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 
 #### Operations
 
+- [Nights refused an unchanged plan after an actual value had differed from it](bugs/operations/night-refuses-unchanged-plan.md)
+- [An unreadable first table held back the valid ones](bugs/operations/night-unreadable-first-table-holds-back-others.md)
 - [The first night after an upgrade reverts corrections once](bugs/operations/night-upgrade-reverts-corrections.md)
 - [With sums, standing corrections were lost after a rename or an upgrade](bugs/operations/night-forgets-renamed-corrections-of-sums.md)
 - [A new file of a `--data` directory replaces a row of an unchanged file](bugs/operations/night-new-file-replaces-row-of-skipped-file.md)
@@ -612,6 +636,15 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [With sums, a `--data` file that returned to earlier bytes was skipped](bugs/operations/night-skips-reverted-file-of-sums.md)
 - [A transient error made a night drop its warm start](bugs/operations/transient-error-drops-warm-start.md)
 - [A night skipped a reverted file whose correction was summed from a copy](bugs/operations/night-skips-reverted-file-after-copy.md)
+- [A restoration added two successive corrections of one sum](bugs/operations/night-adds-successive-corrections.md)
+- [With sums, a night delivered an unchanged plan file again](bugs/operations/night-delivers-unchanged-plan-file.md)
+- [With sums, the records of URLs that differ only in their query grew quadratically](bugs/operations/night-records-grow-quadratically.md)
+- [After a replacing export, a night restored a plan over actual values, or refused it](bugs/operations/night-restores-plan-over-replacing-export.md)
+- [The first night on a dataset that was prepared again reverted a correction](bugs/operations/night-reverts-correction-of-rebuilt-dataset.md)
+- [A night skipped the unchanged plan of a week without records](bugs/operations/night-skips-plan-of-unrecorded-week.md)
+- [A plan file that returned to its earlier bytes was skipped if a copy had been appended](bugs/operations/night-skips-reverted-plan-file.md)
+- [Three upgrade steps discarded or blocked the running night](bugs/operations/night-upgrade-steps-replace-running-job.md)
+- [After the documented rollback, every night exited 2](bugs/operations/rollback-omits-night-state.md)
 
 #### Protocol
 
@@ -803,6 +836,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [An outage of the package index ended a night without a retry](bugs/pytorch/index-outage-is-bad-input.md)
 - [Padding inflated the estimate of a sample's activations](bugs/pytorch/padding-inflates-activation-estimate.md)
 - [A shard read a whole stream again at the end of its first epoch](bugs/pytorch/stream-is-read-again-at-its-end.md)
+- [`submit --wait` could print a traceback at its exit](bugs/pytorch/exit-restarts-model-process.md)
+- [A frozen backbone returns to training mode](bugs/pytorch/frozen-backbone-returns-to-training-mode.md)
 
 #### Security
 
@@ -859,9 +894,12 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`enroll` accepted a name that was revoked before its first enrollment](bugs/security/enroll-accepts-revoked-name.md)
 - [`revoke` revoked nothing if the authority's disk was full](bugs/security/revoke-fails-on-full-disk.md)
 - [Each `revoke` of one client verified every stored record again](bugs/security/revoke-verifies-every-record.md)
+- [While the leader's credentials volume hung, `revoke` exited 1 after 60 s](bugs/security/revoke-waits-for-hung-credentials.md)
 
 #### Storage
 
+- [etcd takes each released step of a withheld reserve](bugs/storage/etcd-takes-released-reserve.md)
+- [Beside a withheld reserve, a frozen etcd member is never replaced](bugs/storage/frozen-member-beside-withheld-reserve.md)
 - [A full disk blocked the commands that free it](bugs/storage/full-disk-stops-the-cluster.md)
 - [A coordinator that rejoined after a power loss ended the leader's term](bugs/storage/rejoin-ends-the-term.md)
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
@@ -915,6 +953,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [The space check omitted the best weights](bugs/storage/space-check-omits-best-weights.md)
 - [`stop` failed if both followers had no free inode](bugs/storage/stop-hangs-without-free-inodes.md)
 - [The trial export of a PyTorch job filled the coordinators' disks](bugs/storage/trial-export-fills-the-disk.md)
+- [After a restore of a run's `replicas/`, `status` and `export` returned an earlier version](bugs/storage/offline-read-ignores-restored-replicas.md)
 
 #### Tests
 
