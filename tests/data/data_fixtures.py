@@ -53,7 +53,8 @@ def convert_to_release_0_4_0(location):
     keys = "night_file_lists", "records_night_tables", "daily_row_count", "closing_times"
     keys += "static_spellings", "day_bounds", "records_day_bounds", "weekly_profile", "planned_rows"
     records = read_added_files(str(location), pointer.get("file_lists", ()))
-    records = [replace(record, has_replaced_sums=None, replacement_number=0) for record in records]
+    fields = {"has_replaced_sums": None, "replacement_number": 0, "replacement_timestamp": None}
+    records = [replace(record, **fields) for record in records]
     pointer["file_lists"] = write_added_files(str(location), (), records)
     path.write_text(json.dumps({key: pointer[key] for key in pointer if key not in keys}))
 

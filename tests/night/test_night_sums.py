@@ -31,12 +31,12 @@ def read_digest(nights):
 
 @pytest.fixture
 def export_url(tmp_path):
-    """A URL to which the name of a file of tmp_path is appended as the query."""
+    """A URL to which the name of a file of tmp_path is appended as the query, or history.csv."""
     with serve_directory(tmp_path) as store:
 
         class QueryHandler(store.RequestHandlerClass):
             def do_GET(self):
-                self.path = "/" + self.path.partition("?")[2]
+                self.path = "/" + (self.path.partition("?")[2] or "history.csv")
                 super().do_GET()
 
             do_HEAD = do_GET
@@ -104,6 +104,22 @@ def test_first_night_does_not_take_a_second_query_for_an_edit(nights, tmp_path, 
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
+def test_first_night_skips_an_unchanged_url_whose_path_had_a_query(
+    nights, tmp_path, export_url, is_upgraded
+):
+    nights.job_file.write_text(SUMS)
+    write_table(tmp_path / "history.csv", build_rows())
+    write_table(tmp_path / "day.csv", build_rows(days=[60]))
+    history_url = export_url.removesuffix("?")
+    for table in (history_url, f"{export_url}day.csv", write_table(tmp_path / "c.csv", CORRECTION)):
+        run_prepare(nights, table)
+    if is_upgraded:
+        convert_to_release_0_4_0(nights.state / "dataset")
+    digest = read_digest(nights)
+    assert (nights.run_night(1, f"--data={history_url}"), read_digest(nights)) == (0, digest)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_first_night_delivers_a_file_that_has_returned_to_earlier_bytes(
     nights, tmp_path, is_upgraded
 ):
@@ -120,13 +136,14 @@ def test_first_night_delivers_a_file_that_has_returned_to_earlier_bytes(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No query of a URL is stored")
-def test_first_night_delivers_a_url_with_a_query_that_has_returned_to_earlier_bytes(
-    nights, tmp_path, export_url
+@pytest.mark.parametrize("suffix", ["?history.csv", ""])
+def test_first_night_delivers_a_url_that_has_returned_to_earlier_bytes(
+    nights, tmp_path, export_url, suffix
 ):
     nights.job_file.write_text(SUMS)
     for rows in (build_rows(), EDITED_ROWS):
         write_table(tmp_path / "history.csv", rows)
-        run_prepare(nights, url := f"{export_url}history.csv")
+        run_prepare(nights, url := export_url.removesuffix("?") + suffix)
     write_table(tmp_path / "history.csv", build_rows())
     status = nights.run_night(1, f"--data={url}")
     assert status == 2 or read_targets(nights.state / "dataset") == index_rows(build_rows())
@@ -221,3 +238,40 @@ def test_superseded_correction_is_not_restored_if_its_successor_is_refused(night
     write_table(tmp_path / "history.csv", build_rows(days=range(63)))
     assert nights.run_night(1, *options) == 2
     assert read_targets(nights.state / "dataset")["a", str(get_date(49))] == sum(range(49, 56))
+
+
+def run_nights_with_partial_week(nights, tmp_path, appends, day_count):
+    """Append a history and each (name, rows, *options), extend the history, and run two nights."""
+    nights.job_file.write_text(SUMS.replace('"day"', '"week"'))
+    options = append_corrections(nights, tmp_path, {}, day_count)
+    for name, rows, *prepare_options in appends:
+        run_prepare(nights, write_table(tmp_path / f"{name}.csv", rows), *prepare_options)
+    write_table(tmp_path / "history.csv", build_rows(days=range(70)))
+    statuses = [nights.run_night(night, *options) for night in (1, 2)]
+    targets = read_targets(nights.state / "dataset")
+    return statuses, [targets[series_id, str(get_date(49))] for series_id in "ab"]
+
+
+WHOLE_WEEK_APPEND = "corrections/a", [("a", get_date(day), 120) for day in range(49, 56)]
+
+
+@pytest.mark.parametrize("day_count", [56, 63])
+@pytest.mark.parametrize("order", [1, -1])
+def test_separate_corrections_of_two_series_are_restored(nights, tmp_path, order, day_count):
+    rows = [("b", get_date(day), 130) for day in range(50, 54)]
+    appends = [WHOLE_WEEK_APPEND, ("corrections/b", rows, "--replace")][::order]
+    result = run_nights_with_partial_week(nights, tmp_path, appends, day_count)
+    assert result == ([0, 0], [840, 520])
+
+
+@pytest.mark.parametrize("options", [(), ("--replace",)])
+def test_restoration_drops_no_rows_that_followed_a_correction(nights, tmp_path, options):
+    """The whole week of series a does not show that the correction of series b is complete."""
+    appends = [
+        ("corrections/b", [("b", get_date(day), 130) for day in range(49, 52)], *options),
+        ("days", build_rows(days=range(52, 56))),
+        WHOLE_WEEK_APPEND,
+    ]
+    statuses, sums = run_nights_with_partial_week(nights, tmp_path, appends, 52)
+    expected = sum(row[2] for row in build_rows(days=range(49, 56)) if row[0] == "b")
+    assert (statuses, sums[1]) == ([2, 2], expected)

@@ -4,7 +4,8 @@
 - **How it showed:** `prepare` appended a wrong edit of `history.csv`, the operator undid it, and the first night exited 0 and kept 716 for 216.
 - **Cause:** only a path that a night had recorded could count as reverted, although the records of sums show the edit.
 - **Fix:** an unrecorded path counts too. Release 0.4.0 did not record a later `--replace` with the earlier bytes, so if it summed the edit, the night exits 2
-  and names that command. **Open** for a URL with a query: a dataset stores no query, so an edit looks like a second table, such as `?depot=b`.
-  To deliver such a URL would revert corrections, and to refuse it would stop valid nights of 0.4.0.
+  and names that command. **Open** for an HTTP URL: a dataset stores no query and no credentials, so an edit looks like a second table, such as `?depot=b`.
+  To deliver such a URL would revert corrections, and to refuse it would stop valid nights of 0.4.0. An attempt that excluded only URLs with a query
+  [did both](first-night-delivers-unchanged-url.md), and was undone.
 - **Test:** `tests/night/test_night_sums.py::test_first_night_delivers_a_file_that_has_returned_to_earlier_bytes`, and the three after it, of which the first is an expected failure.
 - **Cost:** one `prepare --append --replace` after an upgrade, if 0.4.0 has summed an edit that was undone.

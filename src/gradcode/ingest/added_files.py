@@ -33,6 +33,7 @@ class AddedFile(Struct, frozen=True, omit_defaults=True):
     has_replaced_sums: bool | None = None
     # Of the last such append: equal for its files, and greater than that of each earlier one.
     replacement_number: int = 0
+    replacement_timestamp: int | None = None  # Of the dataset's last target after that append.
 
 
 def _group_splits(splits: Sequence[SplitSummary]) -> dict[int, list[SplitSummary]]:
@@ -118,19 +119,30 @@ def match_records(
             file,
             has_replaced_sums=record.has_replaced_sums,
             replacement_number=record.replacement_number,
+            replacement_timestamp=record.replacement_timestamp,
         )
     return table_files, records
 
 
 def mark_replacing_files(
-    records: Sequence[AddedFile], summary: TableSummary, files: Sequence[TableFile]
+    records: Sequence[AddedFile],
+    summary: TableSummary,
+    files: Sequence[TableFile],
+    last_timestamp: int | None,
 ) -> list[AddedFile]:
     """Return records after an append in which the splits of summary have replaced sums."""
     digests = {file.digest for file in list_added_files(summary, files).values()}
     number = 1 + max((record.replacement_number for record in records), default=0)
     return [
-        replace(r, has_replaced_sums=True, replacement_number=number) if r.digest in digests else r
-        for r in records
+        replace(
+            record,
+            has_replaced_sums=True,
+            replacement_number=number,
+            replacement_timestamp=last_timestamp,
+        )
+        if record.digest in digests
+        else record
+        for record in records
     ]
 
 

@@ -784,8 +784,9 @@ class Preparation:
         if self.restoration_steps:
             assert self._night_table is not None
             spans = self._night_table.record.replaced_spans
+            steps, is_first_step = self.restoration_steps, not options.restoration_step_count
             overlap = table.plan_restoration(
-                summary, stored, frequency, spans, self.restoration_steps
+                summary, stored, frequency, spans, steps, self._stored_file_records, is_first_step
             )
         else:
             overlap = table.plan_overlap(summary, skipped, stored, frequency)
@@ -793,7 +794,8 @@ class Preparation:
         if self.restoration_steps:  # A renamed file is no further copy.
             records = self._stored_file_records
         elif self.base and overlap.rule in REPLACING_RULES:
-            records = added_files.mark_replacing_files(records, summary, self.files)
+            timestamp = self._target_range.get_last_timestamp() if self._target_range else None
+            records = added_files.mark_replacing_files(records, summary, self.files, timestamp)
         self._file_records = records
         return summary, replace(
             overlap,

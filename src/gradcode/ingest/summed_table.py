@@ -1,6 +1,6 @@
 """Decides which files of a table are summed, and how their sums meet the stored ones."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence, Set
 from itertools import groupby
 
@@ -45,6 +45,14 @@ class StoredTimes(Struct, frozen=True):
     timestamps: IntegerArray  # Of the dataset's targets, rounded down.
     target_range: TargetRange  # Contains the exact time of each of them.
     day_bounds: IntegerArray
+
+    def select_times_after(self, timestamp: int) -> "StoredTimes":
+        """Return the timestamps and day_bounds that follow timestamp, with the same range."""
+        instant = convert_to_instants(np.array([timestamp]))
+        timestamps, day_bounds = (
+            item[convert_to_instants(item) > instant] for item in (self.timestamps, self.day_bounds)
+        )
+        return StoredTimes(timestamps, self.target_range, day_bounds)
 
 
 def _compute_latest_timestamps(
@@ -279,16 +287,31 @@ class SummedTable(Struct, frozen=True):
         frequency: Frequency,
         replaced_spans: TimeSpans,
         steps: Sequence[Set[int]],
+        records: Sequence[AddedFile],
+        is_first_step: bool,
     ) -> OverlapPlan:
         """The files replace their sums again, unless their periods have gained other rows.
 
-        steps has the file indices of this append, and then those of the later ones.
+        steps has the file indices of this append, and then those of the later ones. The first
+        append checks all files together against all stored rows. Each step is also checked by
+        itself, against the rows that follow those with which its files were accepted.
         """
+        if not (stored and self.config.frequency):
+            return OverlapPlan(restored_spans=replaced_spans)
+        digest_timestamps = {record.digest: record.replacement_timestamp for record in records}
+        files = added_files.list_added_files(summary, self.files)
+        checks = [(summary.splits, stored)] if is_first_step else []
         for indices in steps:
-            splits = [split for split in summary.splits if split.key[0] in indices]
+            timestamp_indices = defaultdict[int | None, set[int]](set)
+            for index in indices & files.keys():
+                timestamp_indices[digest_timestamps.get(files[index].digest)].add(index)
+            for timestamp, group in timestamp_indices.items():
+                splits = [split for split in summary.splits if split.key[0] in group]
+                times = stored if timestamp is None else stored.select_times_after(timestamp)
+                checks.append((splits, times))
+        for splits, times in checks:
             for name, table in self._list_runs(splits, frequency):
-                if stored and self.config.frequency:
-                    self._check_periods(table, summary, stored, frequency, name)
+                self._check_periods(table, summary, times, frequency, name)
         return OverlapPlan(restored_spans=replaced_spans)
 
     def plan_overlap(

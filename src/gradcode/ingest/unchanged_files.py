@@ -22,9 +22,8 @@ from gradcode.ingest.group_writer import TimeSpans, merge_time_spans
 from gradcode.ingest.overlap import group_overlapping_files
 from gradcode.ingest.row_sources import TableSource
 from gradcode.ingest.table_scan import Part, TableScanner, TableSummary
-from gradcode.redaction import MASK
 from gradcode.schema.config import DataConfig
-from gradcode.stores.blobs import open_blob_reader, read_chunks, write_chunks
+from gradcode.stores.blobs import is_http_url, open_blob_reader, read_chunks, write_chunks
 from gradcode.tables.chunks import Chunk
 from gradcode.tables.conventions import EarlierColumn
 from gradcode.tables.table_files import TableFile
@@ -203,14 +202,14 @@ class NightTable:
         }
 
     def list_unrecorded_files(self) -> set[int]:
-        """Return the files at paths that no night has appended, except URLs with a query.
+        """Return the files at paths that no night has appended, except HTTP URLs.
 
-        Another table may have the path of such a URL, so other bytes there show no edit.
+        AddedFile.path has no query and no credentials, so other bytes there may be another table.
         """
         return {
             index
             for index, item in enumerate(self._file_records)
-            if item.path not in self._path_digests and f"?{MASK}" not in self._files[index].name
+            if item.path not in self._path_digests and not is_http_url(self._files[index].name)
         }
 
     def find_previous_digests(self) -> dict[int, list[str]]:
