@@ -257,6 +257,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A mean is refused if the trial's comparison has no finite gradient (open)](bugs/pytorch/non-finite-comparison-refuses-a-mean.md)
 - [A sum of a varying number of terms over one count is refused (open in part)](bugs/pytorch/varying-number-of-terms-is-refused.md)
 - [On a full disk, etcd can lack the room to restart for a minute (open)](bugs/storage/etcd-restarts-without-room-for-its-log.md)
+- [The horizon's last time step ignores the covariate of the next one (open)](bugs/forecaster/last-step-ignores-next-covariate.md)
+- [An hourly lane lost its weekly peak day for four weeks after its volume tripled (open in part)](bugs/forecaster/rise-hides-weekly-peak.md)
 
 ### Fixed or refuted
 
@@ -433,11 +435,9 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A series with a recent change of level got the monthly peak of other series](bugs/forecaster/drop-gets-false-monthly-peak.md)
 - [The month after a declared closure got a factor of 1,000](bugs/forecaster/reopening-gets-factor-of-1000.md)
 - [A seasonal monthly lane was forecast as 0 for its next season](bugs/forecaster/off-season-is-taken-for-a-stop.md)
-- [The horizon's last time step ignored the covariate of the next one](bugs/forecaster/last-step-ignores-next-covariate.md)
 - [With `model.quantiles = [0.5, 0.9]`, `mean` was the median](bugs/forecaster/mean-without-a-lower-quantile.md)
 - [A monthly history of local midnights in UTC joined a calendar one month late](bugs/forecaster/monthly-utc-midnights-join-late.md)
 - [One small shipment in an off-season made the next season 0](bugs/forecaster/off-season-shipment-hides-season.md)
-- [An hourly lane lost its weekly peak day for four weeks after its volume tripled](bugs/forecaster/rise-hides-weekly-peak.md)
 - [A monthly lane that dropped twice, a year apart, was forecast 5 to 10 times too high](bugs/forecaster/second-drop-is-taken-for-a-season.md)
 - [Beside a history with shifted dates, a calendar closed the wrong week, or no quarter](bugs/forecaster/shifted-history-joins-wrong-period.md)
 - [A new lane's whole first month was replaced by 30 times one shipment](bugs/forecaster/whole-first-month-is-replaced.md)
@@ -645,6 +645,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A plan file that returned to its earlier bytes was skipped if a copy had been appended](bugs/operations/night-skips-reverted-plan-file.md)
 - [Three upgrade steps discarded or blocked the running night](bugs/operations/night-upgrade-steps-replace-running-job.md)
 - [After the documented rollback, every night exited 2](bugs/operations/rollback-omits-night-state.md)
+- [With sums, a first night delivered an unchanged URL over a correction](bugs/operations/first-night-delivers-unchanged-url.md)
+- [A restoration refused the separately appended corrections of two series](bugs/operations/restoration-refuses-separate-corrections.md)
 
 #### Protocol
 

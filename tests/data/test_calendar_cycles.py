@@ -279,6 +279,14 @@ def test_hourly_context_loses_a_single_peak_after_a_rise(tmp_path, day_count, ea
     np.testing.assert_allclose(context, DAY_AND_NIGHT[-168:], rtol=0.1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="whole earlier weeks are rescaled")
+def test_hourly_context_loses_a_single_peak_after_its_other_weekdays_have_risen(tmp_path):
+    days = HOURS // 24
+    factors = np.where((days % 7 > 0) & (days < 49), 0.2, 1) * np.where(days == 56, 6, 1)
+    context = read_hourly_context(tmp_path, DAY_AND_NIGHT * factors)
+    np.testing.assert_allclose(context, DAY_AND_NIGHT[-168:], rtol=0.1)
+
+
 def test_hourly_context_keeps_a_weekly_night_shift_beside_a_single_peak_day(tmp_path):
     ordinary = np.where(HOURS % 168 == 50, 100, DAY_AND_NIGHT)
     context = read_hourly_context(tmp_path, ordinary * np.where(HOURS // 24 == 57, 6, 1))

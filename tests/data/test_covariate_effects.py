@@ -14,7 +14,6 @@ from data.data_fixtures import (
 )
 
 from gradcode.client.submission import create_job_record
-from gradcode.dataset.windows import WindowReader
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.quality import judge_quality
 from gradcode.tasks.forecast_model import load_model
@@ -69,43 +68,17 @@ def judge_weights(spec, weights, task=None):
     return judge_quality(TrainingConfig(quality_gate=True), 1, metrics), metrics
 
 
-def create_calendar_spec(directory, covariate, targets, **options):
-    """All series share covariate, which may extend beyond the horizon."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a window ends with its horizon")
+def test_last_time_step_gets_the_effect_of_the_next_covariate(tmp_path):
+    flags = np.append(FLAGS[0, :500], [0] * HORIZON + [1])
+    means = np.tile(100 * (1 + 2 * flags[1:]), (8, 1))
+    targets = means[:, :500] * NOISE[:, :500]
     rows = [(series, get_date(day), y) for (series, day), y in np.ndenumerate(targets)]
-    days = [(get_date(day), value) for day, value in enumerate(covariate)]
-    paths = (str(write_csv(directory / "calendar.csv", days, ("ds", "x"))),)
-    table = write_csv(directory / "table.csv", rows)
-    return create_spec(directory, table, shard_count=2, covariate_paths=paths, **options)
-
-
-@pytest.mark.parametrize("horizon", [1, HORIZON])
-@pytest.mark.parametrize("next_flag", [0, 1, None])
-def test_last_time_step_gets_the_effect_of_the_next_covariate(tmp_path, next_flag, horizon):
-    flags = np.append(FLAGS[0, :500], [0] * horizon + [next_flag or 0])
-    targets = np.tile(100 * (1 + 2 * flags[1:]), (8, 1))
-    covariate = flags[:-1] if next_flag is None else flags
-    options = {"future_columns": ("x",), "horizon": horizon}
-    spec = create_calendar_spec(
-        tmp_path, covariate, (targets * NOISE[:, : 500 + horizon])[:, :500], **options
-    )
-    np.testing.assert_allclose(compute_forecasts(spec, tmp_path)[0], targets[:, 500:], rtol=0.15)
-
-
-def test_persistent_covariate_keeps_its_last_value_after_the_table_ends(tmp_path):
-    prices = np.resize(np.repeat([2, 4, 2, 2], 10), 501)[::-1].copy()
-    prices[-6:] = 4
-    targets = np.tile(1600 / prices[1:] ** 2, (8, 1))
-    options = {"future_columns": ("x",), "horizon": 1}
-    spec = create_calendar_spec(tmp_path, prices[:-1], targets[:, :-1], **options)
-    np.testing.assert_allclose(compute_forecasts(spec, tmp_path)[0], 100, rtol=0.15)
-
-
-def test_window_does_not_read_a_past_column_after_its_horizon(tmp_path):
-    spec = create_calendar_spec(tmp_path, range(600), DEMAND, past_columns=("x",))
-    [(_, windows), *_] = WindowReader(
-        open_task(spec).dataset, 56, HORIZON
-    ).iterate_validation_windows(spec.revision)
-    np.testing.assert_array_equal(windows.next_covariates, windows.covariates[:, :, 55])
+    days = [(get_date(day), value) for day, value in enumerate(flags)]
+    paths = (str(write_csv(tmp_path / "calendar.csv", days, ("ds", "x"))),)
+    options = {"future_columns": ("x",), "horizon": HORIZON, "covariate_paths": paths}
+    spec = create_spec(tmp_path, write_csv(tmp_path / "table.csv", rows), shard_count=2, **options)
+    np.testing.assert_allclose(compute_forecasts(spec, tmp_path)[0], means[:, 500:], rtol=0.15)
 
 
 def test_closed_days_of_a_constant_table_are_forecast_as_zero(tmp_path):

@@ -77,7 +77,6 @@ class CovariateJoin(Struct, frozen=True, omit_defaults=True):
     season_length: int
     open_index: int | None = None  # Of data.open_column in columns.
     past_indices: tuple[int, ...] = ()  # Of data.past_columns in columns.
-    reads_next_step: bool = False  # From revision 6: whether windows have next_covariates.
 
 
 def list_join_blobs(join: CovariateJoin | None) -> list[str]:

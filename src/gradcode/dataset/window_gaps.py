@@ -28,26 +28,6 @@ def fill_gaps(covariates: FloatArray, context_length: int, open_index: int | Non
     return np.where(is_absent, medians[:, :, None], covariates)
 
 
-def fill_next_step(
-    values: FloatArray, covariates: FloatArray, context_length: int, open_index: int | None
-) -> FloatArray:
-    """Fill the gaps in values, [sample, column], the time step after the filled covariates.
-
-    A table may end with the horizon. The estimate is the last value or the context's median,
-    whichever is more often nearer to the window's other values. An unknown time step is open.
-    """
-    if not (is_absent := np.isnan(values)).any():
-        return values
-    rows, values = covariates[is_absent], values.copy()
-    medians = _compute_medians(rows[:, :context_length])
-    changes, deviations = np.abs(np.diff(rows)), np.abs(rows[:, 1:] - medians[:, None])
-    is_persistent = (changes < deviations).sum(axis=1) > (changes > deviations).sum(axis=1)
-    values[is_absent] = np.where(is_persistent, rows[:, -1], medians)
-    if open_index is not None:
-        values[is_absent[:, open_index], open_index] = 1
-    return values
-
-
 def find_closed_seasons(open_flags: FloatArray, season_length: int) -> np.ndarray:
     """Return [sample, season]: whether all known flags are 0, in the last whole seasons."""
     seasons = np.abs(open_flags[:, open_flags.shape[1] % season_length :])

@@ -17,12 +17,7 @@ from gradcode.dataset.covariate_join import JoinedDataset
 from gradcode.dataset.holdout import MAX_WINDOW_COUNT, compute_holdout
 from gradcode.dataset.panel_stores import GroupStore
 from gradcode.dataset.reader import BLOCK_LENGTH, PANEL_CACHE_COUNT, PANEL_SIZE, Dataset, Panel
-from gradcode.dataset.window_gaps import (
-    fill_gaps,
-    fill_next_step,
-    find_closed_seasons,
-    select_open_steps,
-)
+from gradcode.dataset.window_gaps import fill_gaps, find_closed_seasons, select_open_steps
 from gradcode.schema.job import JobSpec
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
@@ -60,7 +55,6 @@ class Windows(Struct, frozen=True):
     stays_open: np.ndarray | bool = False  # [sample]; see tasks/forecaster/closures.py.
     open_index: int | None = None  # Of data.open_column among the future columns.
     lookback: FloatArray | None = None  # [sample, time]; see tasks/forecaster/intraday_levels.py.
-    next_covariates: FloatArray | None = None  # [sample, column]: the time step after the horizon.
 
     @property
     def is_closed(self) -> np.ndarray:
@@ -73,7 +67,6 @@ class Windows(Struct, frozen=True):
 def concatenate_windows(parts: Sequence[Windows]) -> Windows:
     if len(parts) == 1:
         return parts[0]
-    next_covariates = [part.next_covariates for part in parts if part.next_covariates is not None]
     return Windows(
         np.concatenate([part.series for part in parts]),
         np.concatenate([part.origins for part in parts]),
@@ -84,7 +77,6 @@ def concatenate_windows(parts: Sequence[Windows]) -> Windows:
         [series_id for part in parts for series_id in part.ids],
         np.concatenate([part.is_signed for part in parts]),
         open_index=parts[0].open_index,
-        next_covariates=np.concatenate(next_covariates) if next_covariates else None,
     )
 
 
@@ -114,7 +106,6 @@ class WindowReader:
         self.context_length = context_length
         self.horizon = horizon
         self._join = dataset.join if isinstance(dataset, JoinedDataset) else None
-        self._future_length = horizon + bool(self._join and self._join.reads_next_step)
 
         @lru_cache(PANEL_CACHE_COUNT)
         def get_holdout(panel_index: int, revision: int) -> tuple[IntegerArray, IntegerArray]:
@@ -124,7 +115,7 @@ class WindowReader:
         self._get_holdout = get_holdout
         self._load_series = lru_cache(GROUP_PANEL_CACHE_COUNT)(dataset.load_series)
         manifest = dataset.manifest
-        times = range(manifest.start - context_length, manifest.end + self._future_length)
+        times = range(manifest.start - context_length, manifest.end + horizon)
         value_count = manifest.series_count * dataset.channel_count * (times.stop - times.start)
         self._is_small, self._first_time = value_count <= MAX_UNPACKED_VALUE_COUNT, times.start
 
@@ -247,7 +238,7 @@ class WindowReader:
         return panel, rows, origins, target_counts
 
     def _get_span(self, origins: IntegerArray) -> tuple[int, int]:
-        return int(origins.min()) - self.context_length, int(origins.max()) + self._future_length
+        return int(origins.min()) - self.context_length, int(origins.max()) + self.horizon
 
     def _cut_windows(self, panel: Panel, rows: IntegerArray, origins: IntegerArray) -> Windows:
         if self._is_small and self._has_sampled:
@@ -268,7 +259,7 @@ class WindowReader:
         start: int,
     ) -> Windows:
         """values[:, positions] holds the rows of panel, from the time index start."""
-        length, stop = self.context_length + self._future_length, self.context_length + self.horizon
+        length = self.context_length + self.horizon
         # A sliding window view as [row, window, channel, time], without its costly validation.
         shape = (values.shape[1], values.shape[2] - length + 1, len(values), length)
         strides = [values.strides[axis] for axis in (1, 2, 0, 2)]
@@ -283,12 +274,11 @@ class WindowReader:
             rows + panel.first_series,
             origins,
             windows[:, 0, : self.context_length],
-            windows[:, 0, self.context_length : stop],
-            windows[:, 1:, :stop],
+            windows[:, 0, self.context_length :],
+            windows[:, 1:],
             [static_values[row] for row in row_list],
             [ids[row] for row in row_list],
             panel.is_signed[rows],
-            next_covariates=windows[:, 1:, stop] if stop < length else None,
         )
 
     def _cut_spread_windows(
@@ -307,9 +297,6 @@ class WindowReader:
             return windows
         length, open_index = self.context_length, self._join.open_index
         covariates = fill_gaps(windows.covariates, length, open_index)
-        if (next_values := windows.next_covariates) is not None:
-            next_values = fill_next_step(next_values, covariates, length, open_index)
-            windows = replace(windows, next_covariates=next_values)
         if open_index is None:
             return replace(windows, covariates=covariates)
         is_closed, absent = covariates[:, open_index] == 0, np.float32(np.nan)

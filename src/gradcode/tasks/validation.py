@@ -166,9 +166,7 @@ class ForecastValidation:
             # A known event may explain any level, so the horizon gets the oldest covariates.
             covariates = windows.covariates.copy()
             covariates[:, :, -horizon:] = covariates[:, :, :horizon]
-            medians = forecast_medians(
-                replace(windows, covariates=covariates, next_covariates=None)
-            )
+            medians = forecast_medians(replace(windows, covariates=covariates))
             level.add_values(self._features.replace_outliers(windows.history), medians)
         if checks_series:
             metrics |= _count_flagged_series(self._features, reader, forecast_medians, stride)

@@ -75,9 +75,9 @@ def create_join(
                 f"neither the dataset nor a table of data.covariate_paths has {column.name!r}"
             )
     open_index = names.index(config.open_column) if config.open_column else None
-    past_indices = tuple(sorted(map(names.index, set(past_names))))
-    reads_next = bool(trained and trained.covariate_join and trained.covariate_join.reads_next_step)
-    return CovariateJoin(tuple(columns), season_length, open_index, past_indices, reads_next)
+    return CovariateJoin(
+        tuple(columns), season_length, open_index, tuple(sorted(map(names.index, set(past_names))))
+    )
 
 
 def describe_gap_remedy(name: str) -> str:
@@ -158,11 +158,7 @@ def _find_closure_value(
 
 
 def join_job_covariates(
-    config: DataConfig,
-    dataset: Dataset,
-    features: FeatureSpec,
-    work_directory: Path,
-    reads_next_step: bool = False,
+    config: DataConfig, dataset: Dataset, features: FeatureSpec, work_directory: Path
 ) -> tuple[Dataset, FeatureSpec]:
     """Return dataset with the covariates that config declares, and features with their encoding."""
     config = merge_covariate_config(dataset, config)
@@ -187,7 +183,7 @@ def join_job_covariates(
         if levels and config.open_column is UNSET and index not in join.past_indices:
             closure_value = _find_closure_value(levels, values, targets)
             columns[index] = replace(column, closure_value=closure_value)
-    join = replace(join, columns=tuple(columns), reads_next_step=reads_next_step)
+    join = replace(join, columns=tuple(columns))
     joined = JoinedDataset(dataset, join, open_blob_reader(location))
     reader = WindowReader(joined, features.context_length, features.horizon)
     for windows in reader.iterate_unfilled_forecast_windows(stride):

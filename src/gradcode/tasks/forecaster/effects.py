@@ -97,8 +97,6 @@ class EffectTerm(Struct, frozen=True):
         if self.lag:
             inputs = np.roll(inputs, self.lag, axis=1)
             inputs[:, 0 if self.lag > 0 else -1] = np.nan
-        if self.lag < 0 and windows.next_covariates is not None:
-            inputs[:, -1] = windows.next_covariates[:, self.column]
         inputs[np.isnan(inputs)] = self.fill_value
         inputs.clip(knots[0], knots[-1], out=inputs)
         indices = _count_thresholds(self.knots[1:-1], inputs)

@@ -260,9 +260,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     dataset, dataset_location = resolve_dataset(config.data, work_directory)
     features = choose_features(config, dataset, rules.has_weekly_context)
     if rules.joins_covariates:
-        dataset, features = join_job_covariates(
-            config.data, dataset, features, work_directory, rules.refines_covariate_effects
-        )
+        dataset, features = join_job_covariates(config.data, dataset, features, work_directory)
     size = estimate_table_size(dataset, features.season_length)
     if rules.regularizes_small_tables and size.is_small:
         scale = SMALL_TABLE_MIN_RELATIVE_SCALE

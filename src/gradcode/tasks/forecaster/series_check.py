@@ -52,7 +52,6 @@ class SeriesCheck(Struct, frozen=True):
 
 def _select_samples(windows: Windows, samples: IntegerArray) -> Windows:
     arrays = ("series", "origins", "history", "targets", "covariates", "is_signed")
-    next_values = windows.next_covariates
     return replace(
         windows,
         **{name: getattr(windows, name)[samples] for name in arrays},
@@ -60,7 +59,6 @@ def _select_samples(windows: Windows, samples: IntegerArray) -> Windows:
         ids=[windows.ids[sample] for sample in samples],
         stays_open=np.broadcast_to(windows.stays_open, len(windows.ids))[samples],
         lookback=None if windows.lookback is None else windows.lookback[samples],
-        next_covariates=None if next_values is None else next_values[samples],
     )
 
 
@@ -255,7 +253,7 @@ class SeriesChecker:
         flags, horizon = _compare_levels(self._features, translated, medians), medians.shape[1]
         if len(samples := np.flatnonzero(flags.any(axis=0))) and translated.covariates.size:
             # The network has covariate effects too, so a flag must persist without a new event.
-            repeated = replace(_select_samples(translated, samples), next_covariates=None)
+            repeated = _select_samples(translated, samples)
             columns = np.arange(repeated.covariates.shape[1]) != repeated.open_index
             values = repeated.covariates
             values[:, columns, -horizon:] = values[:, columns, -2 * horizon : -horizon]
