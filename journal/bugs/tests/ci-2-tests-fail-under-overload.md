@@ -27,6 +27,10 @@ cores of its own.
 load near 200. Giving the proxy the highest priority did not help: with 24 further busy processes on its four cores, the test failed 3 of 3
 runs without that and 2 of 3 with it, so the followers themselves lack the CPU to answer a probe in time.
 
+**In a `.ci/run` on a49b352,** at a load average of 250 to 560, two other tests exceeded a wait of 90 s. In the emulated case of
+`numpy_differs_after_the_join_test`, a shard took 10 to 27 s. In `other_codes_survive_liars[diana-two_groups]`, a starved liar got 137 s of
+probation one version before its first lie, and so [signed nothing](ci-6-probation-kept-a-liar-from-its-exclusion.md). Neither is changed.
+
 **Test.** Those five.
 
 **Cost.** None measured.
