@@ -379,3 +379,53 @@ def test_records_of_later_weeks_fit_the_memory_limit(long_plan):
     finally:
         tracemalloc.stop()
     assert peak_size < 4 << 20
+
+
+@pytest.mark.parametrize("has_records", [True, False])
+@pytest.mark.parametrize("rule", ["replace", "replace_periods"])
+@pytest.mark.parametrize("withdrawn_days", [[70, 71, 75], [79], [83]])
+def test_replacing_export_withdraws_planned_rows_of_cells_without_a_target(
+    tmp_path, monkeypatch, rule, has_records, withdrawn_days
+):
+    if not has_records:
+        monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", 0)
+    location, data = tmp_path / "dataset", {**WEEKLY_SUMS, "overlap": rule}
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "export.csv", "ab", range(70), range(70, 84), withdrawn_days)
+    prepare_table(tables, location, **data)
+    days = [day for day in range(70, 84) if day not in withdrawn_days]
+    write_days(tables / "export.csv", "ab", range(70), days)
+    write_days(tables / "today.csv", "a", [72], [])
+    run_command("prepare", tables, location, "--append")
+    expected = prepare_table(tables, tmp_path / "expected", **data)
+    assert find_dataset(str(location)).digest == expected.digest
+
+
+def test_cleared_sum_loses_the_values_of_its_cancelled_shipments(tmp_path):
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "a.csv", "a", range(71), range(71, 84))
+    write_days(tables / "b.csv", "b", range(71), range(71, 84), [70])
+    prepare_table(tables, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    write_days(tables / "a.csv", "a", range(72), range(72, 84))
+    write_days(tables / "b.csv", "b", range(70), range(71, 84))
+    run_command("prepare", tables, location, "--append", "--set=data.overlap=replace_periods")
+    assert count_promotion_days(location) == [0, 0]
+
+
+@pytest.mark.parametrize("layout", ["repeated_rows", "changed_second_file", "zero_sum"])
+def test_first_target_of_a_week_without_records_keeps_all_rows_of_a_skipped_plan(tmp_path, layout):
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "history.csv", "ab", range(70), [])
+    values = [0.1, 0.7, -0.3, 1000.1, -1000.3, -0.6, 0.3]
+    days = range(70, 73 if layout == "changed_second_file" else 77)
+    rows = [(name, get_date(day), "", values[day - 70]) for name, day in product("ab", days)]
+    write_csv(tables / "plan.csv", rows * (1 + (layout == "repeated_rows")), (*HEADER, "x"))
+    write_days(tables / "rest.csv", "ab", [], range(days.stop, 84))
+    prepare_table(tables, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    convert_to_release_0_4_0(location)
+    write_days(tables / "rest.csv", "ab", [], range(days.stop, 91))
+    write_days(tables / "monday.csv", "ab", [70], [], [70])
+    run_command("prepare", tables, location, "--append")
+    expected = read_column(prepare_table(tables, tmp_path / "expected", **WEEKLY_SUMS), 10, 11)
+    means = read_column(find_dataset(str(location)), 10, 11)
+    assert means == pytest.approx(expected, abs=1e-4)

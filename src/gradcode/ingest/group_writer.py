@@ -275,6 +275,18 @@ class GroupWriter:
         min_counts = np.minimum(old_planes[count_planes], time_counts)
         return np.asarray(np.isnan(planes[0]) & (planes[count_planes] < min_counts))
 
+    def _match_kept_sums(self, planes: Planes, old_planes: Planes, indices: Any) -> np.ndarray:
+        """Return whether a cell has a stored sum that is neither replaced nor cleared."""
+        start, stop = self._settings.overlap.cleared_bounds or (0, 0)
+        is_outside = (indices < start) | (indices >= stop)
+        return np.asarray(np.isnan(planes[0]) & ~np.isnan(old_planes[0]) & is_outside)
+
+    def _match_replaced_cells(self, planes: Planes, old_planes: Planes, indices: Any) -> np.ndarray:
+        """Return whether the appended rows of a cell are all that it keeps."""
+        overlap = self._settings.overlap
+        is_complete = overlap.withdraws_plans and not overlap.has_skipped_plans
+        return np.asarray(is_complete & ~self._match_kept_sums(planes, old_planes, indices))
+
     def _check_partial_revisions(self, planes: Planes, old_planes: Planes, start: int) -> None:
         settings, length = self._settings, planes.shape[2]
         indices = sorted({*settings.revised_indices, *settings.stored_time_counts})
@@ -292,9 +304,9 @@ class GroupWriter:
         is_complete = is_unshared & (new_counts >= counts)
         time_counts = [settings.stored_time_counts.get(start + offset, 0) for offset in offsets]
         is_partial = (counts > limits) & ~is_first & ~is_complete
-        is_partial |= self._match_incomplete_plans(
-            planes[:, :, offsets], old_planes[:, :, offsets], time_counts
-        )
+        selected_planes = planes[:, :, offsets], old_planes[:, :, offsets]
+        is_partial |= self._match_incomplete_plans(*selected_planes, time_counts)
+        is_partial &= ~self._match_replaced_cells(*selected_planes, np.add(offsets, start))
         is_revised = (np.abs(new - old) > 0) & is_partial
         if len(cells := np.argwhere(is_revised)):
             column, row, position = cell = tuple(cells[0])
@@ -323,10 +335,12 @@ class GroupWriter:
         is_incomplete = self._match_incomplete_plans(
             new, old, settings.stored_time_counts.get(index, 0)
         )
+        keeps_sum = self._match_kept_sums(new, old, index)
+        is_replaced = self._match_replaced_cells(new, old, index)
         for column, values in enumerate(records.values[1:]):
             counts, totals = old[1 + count + column], [1 + column, 1 + count + column]
             is_partial = counts > settings.revised_indices.get(index, np.inf)
-            is_partial |= is_incomplete[column]
+            is_partial = (is_partial | is_incomplete[column]) & ~is_replaced
             is_added = adds_rows & had_target & (counts > 0)
             groups = group_rows(records.rows, records.clock_times, values, has_target)
             for row, rows in groups.items():
@@ -335,18 +349,18 @@ class GroupWriter:
                 key, stored = (self._group.ids[row], column), None
                 if counts[row] > 0 and not settings.overlap.replaces_plans:
                     total = float(old[1 + column, row])
-                    stored = period.find_record(key, total, int(counts[row]), had_target[row])
-                if stored and has_new_target[row] and not adds_rows:
-                    changes[key] = merged = merge_rows(
-                        period.remove_replaced_rows(stored, rows), rows
-                    )
-                    assert merged is not None
-                    new[totals, row] = merged.compute_totals()
-                    continue
+                    stored = period.find_record(key, total, int(counts[row]), had_target[row], rows)
+                remaining = stored
+                replaces_sum = has_new_target[row] and not adds_rows
+                if stored and (replaces_sum or settings.overlap.withdraws_plans):
+                    remaining = period.remove_replaced_rows(stored, rows, keeps_sum[row])
                 merged_rows = rows
-                if stored and settings.overlap.restored_spans:
-                    merged_rows = omit_superseded_rows(stored, rows)
-                merged = stored and merge_rows(stored, merged_rows)
+                if remaining and settings.overlap.restored_spans:
+                    merged_rows = omit_superseded_rows(remaining, rows)
+                merged = remaining and merge_rows(remaining, merged_rows)
+                if merged and replaces_sum:
+                    changes[key], new[totals, row] = merged, merged.compute_totals()
+                    continue
                 if not (merged or is_partial[row] or is_added[row]):  # The new mean replaces it.
                     changes[key] = merge_rows(CellRows(), rows)
                     continue
@@ -357,7 +371,10 @@ class GroupWriter:
                 changes[key] = merged
                 if stored and merged:
                     new[totals, row], old[totals, row] = merged.compute_totals(), np.nan
-                    if settings.records_replacements and has_revised_plan(stored, merged_rows):
+                    if settings.records_replacements and (
+                        has_revised_plan(stored, merged_rows)
+                        or (settings.overlap.withdraws_plans and merged != stored)
+                    ):
                         revised_ids.add(key[0])
         indices = np.full(len(revised_ids), index)
         self._record_replacements(sorted(revised_ids), indices, indices)

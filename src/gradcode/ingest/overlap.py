@@ -74,6 +74,8 @@ class OverlapPlan(Struct, frozen=True):
     continued_periods: dict[int, ContinuedPeriod] = {}  # By time index.
     replaces_plans: bool = False  # With --replace, no stored planned row of a new cell is kept.
     restored_spans: dict[str, tuple[int, int]] = {}  # In a restoration, TableRecord.replaced_spans.
+    withdraws_plans: bool = False  # The table replaces sums, and so the plans of its cells too.
+    has_skipped_plans: bool = False  # A skipped file of such a table has rows without a target.
 
     def clip_bounds(self, start: int, stop: int) -> "OverlapPlan":
         """Return the plan for the time indices from start to stop."""

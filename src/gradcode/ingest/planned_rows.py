@@ -5,7 +5,6 @@ of exactly that sum. An append that cannot update a record deletes it, and a cel
 ingest/partial_revisions.py. No I/O.
 """
 
-import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -37,7 +36,7 @@ class CellRows(Struct, frozen=True, array_like=True):
     last_actual_time: int | None = None
     planned_rows: list[tuple[int, float]] = []  # The time and the value of each other row.
     superseded_times: list[int] = []  # Of the planned rows that rows with a target have replaced.
-    withdrawn_times: list[int] = []  # Of the other planned rows that a replaced sum has lost.
+    withdrawn_times: list[int] = []  # Of the other planned rows that a replacing table lacked.
 
     def compute_totals(self) -> tuple[float, int]:
         """Return the sum and the count of all rows."""
@@ -55,30 +54,34 @@ class TrackedPeriod(Struct, frozen=True):
     stored_times: set[int]  # The clock times of the period's rows in any series, rounded down.
     resolution: int  # Of stored_times, in seconds.
     is_future: bool = False  # After the period of the last target.
-    last_written_time: int = 0  # The last clock time of the appended files, in any period.
+    # The last clock time of the appended files, in any period. Infinite if they end with a plan.
+    last_written_time: float = 0
     skipped_times: set[int] = set()  # As stored_times, of the planned rows of skipped files.
     skipped_plans: dict[tuple[str, int], CellRows] = {}  # Their rows in cells without a record.
 
     def find_record(
-        self, key: tuple[str, int], total: float, count: int, has_target: bool
+        self, key: tuple[str, int], total: float, count: int, has_target: bool, rows: list[Row]
     ) -> CellRows | None:
-        """total, count and has_target describe the stored cell."""
+        """total, count and has_target describe the stored cell, to which rows are appended."""
         if key in self.records:
             return self.records[key]
         if has_target and (template := self.records.get(UNRECORDED_CELLS_KEY)):
             return replace(template, actual_sum=total, actual_count=count)
-        if not has_target and (plan := self.skipped_plans.get(key)):
-            plan_total, plan_count = plan.compute_totals()  # They differ after a correction.
-            if plan_count == count and math.isclose(plan_total, total, rel_tol=1e-6):
-                return plan
-        return None
+        if has_target or not (plan := self.skipped_plans.get(key)):
+            return None
+        plan_total, plan_count = plan.compute_totals()
+        if plan_count == count:  # The totals differ after a correction by another table.
+            tolerance = 1e-6 * sum(abs(value) for _, value in plan.planned_rows)
+            return plan if abs(plan_total - total) <= tolerance else None
+        # Other files have the rest of the mean. A first target would otherwise replace all of it.
+        return plan if any(row[2] for row in rows) or plan_count + len(rows) >= count else None
 
     def is_covered(self, rows: list[Row]) -> bool:
         """Return whether rows replace all planned rows that a series may have."""
         return self.stored_times <= {row[0] - row[0] % self.resolution for row in rows}
 
-    def remove_replaced_rows(self, stored: CellRows, rows: list[Row]) -> CellRows:
-        """Return what remains of stored if the targets of rows replace the sum of its cell."""
+    def remove_replaced_rows(self, stored: CellRows, rows: list[Row], keeps_sum: bool) -> CellRows:
+        """Return what remains of stored if a table that replaces sums has rows in its cell."""
         times = {row[0] for row in rows}
         remaining_rows = [
             (time, value)
@@ -86,13 +89,12 @@ class TrackedPeriod(Struct, frozen=True):
             if time > self.last_written_time
             or (time not in times and time - time % self.resolution in self.skipped_times)
         ]
-        known_times = {
-            *dict(stored.planned_rows),
-            *stored.superseded_times,
-            *stored.withdrawn_times,
-        }
+        known_times = {*dict(stored.planned_rows), *stored.withdrawn_times}
+        if not keeps_sum:
+            known_times.update(stored.superseded_times)
+            stored = CellRows()
         withdrawn_times = sorted(known_times - dict(remaining_rows).keys())
-        return CellRows(planned_rows=remaining_rows, withdrawn_times=withdrawn_times)
+        return replace(stored, planned_rows=remaining_rows, withdrawn_times=withdrawn_times)
 
 
 def group_rows(

@@ -1,5 +1,6 @@
 """Relates the planned rows of the files that an append skips to the tracked periods."""
 
+import math
 from collections import defaultdict
 from collections.abc import Set
 
@@ -21,7 +22,7 @@ from gradcode.ingest.planned_rows import (
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.ingest.table_scan import SplitSummary
 
-PlannedValues = list[tuple[tuple[str, int], dict[int, float]]]  # By cell key and clock time.
+PlannedValues = list[tuple[tuple[str, int], list[tuple[int, float]]]]  # By cell key.
 
 
 def _list_planned_timestamps(splits: list[SplitSummary]) -> IntegerArray:
@@ -90,18 +91,18 @@ class SkippedPlans(Struct, frozen=True):
                 for column, values in enumerate(chunk.values[1:]):
                     groups = group_rows(codes, times, values[is_selected], has_target)
                     result += [
-                        ((ids[code], column), {time: value for time, value, _ in rows})
+                        ((ids[code], column), [(time, value) for time, value, _ in rows])
                         for code, rows in groups.items()
                         if (ids[code], column) not in recorded_keys
                     ]
             return result
 
-        plans = defaultdict[tuple[str, int], dict[int, float]](dict)
+        plans = defaultdict[tuple[str, int], list[tuple[int, float]]](list)
         file_indices = sorted({file_index for file_index, _ in conventions})
         for part in map_splits(self.source, file_indices, conventions.__contains__, read_values):
             for key, values in part:
-                plans[key].update(values)
-        return {key: CellRows(planned_rows=sorted(values.items())) for key, values in plans.items()}
+                plans[key] += values
+        return {key: CellRows(planned_rows=sorted(values)) for key, values in plans.items()}
 
     def complete_periods(
         self, periods: dict[int, TrackedPeriod], written_splits: list[SplitSummary]
@@ -113,7 +114,9 @@ class SkippedPlans(Struct, frozen=True):
         skipped_splits = [split for split in self.splits if split.key not in written_keys]
         times = set(get_clock_times(_list_planned_timestamps(skipped_splits)).tolist())
         last_timestamps = np.array([split.timestamp_range[1] for split in written_splits])
-        last_time = int(get_clock_times(last_timestamps).max())
+        last_time = float(get_clock_times(last_timestamps).max())
+        if last_time > get_clock_times(targets.get_timestamps()).max():
+            last_time = math.inf
         result = {
             index: replace(period, last_written_time=last_time, skipped_times=times)
             for index, period in periods.items()

@@ -357,7 +357,16 @@ class SummedTable(Struct, frozen=True):
                 if self.config.frequency or bounds:
                     self._check_periods(run, summary, stored, frequency, run_name)
                     self._check_skipped_files(skipped_splits, run, frequency, run_name)
+        periods = {}
         if rule == "replace" and self.config.frequency:
             periods = self._find_continued_periods(splits, stored.target_range, frequency)
-            return OverlapPlan(rule, file_name=name, continued_periods=periods)
-        return OverlapPlan(rule, bounds, name)
+        return OverlapPlan(
+            rule,
+            bounds,
+            name,
+            continued_periods=periods,
+            withdraws_plans=rule in REPLACING_RULES,
+            has_skipped_plans=any(
+                split.planned_counts for split in summary.splits if split.key[0] in skipped_indices
+            ),
+        )
