@@ -45,3 +45,21 @@ def test_restored_plan_keeps_the_actual_values_of_a_replacing_export(
         assert nights.run_night(night, f"--data={history}", f"--data={plan}") == 0, night
         expected_count = 1 + sum(day >= 70 for day in days)
         assert count_promotion_days(nights.state / "dataset") == [expected_count] * 2, night
+
+
+@pytest.mark.parametrize("rule", ["replace", "replace_periods"])
+@pytest.mark.parametrize("week_count", [3, 20])
+def test_replacing_export_keeps_the_unchanged_plan_of_earlier_weeks(
+    nights, tmp_path, rule, week_count
+):
+    """The plan has promotions on weekends, without targets. Each Monday has an unplanned one."""
+    nights.job_file.write_text(WEEKLY_PLANS + f'\noverlap = "{rule}"')
+    (export := tmp_path / "export").mkdir()
+    write_days(export / "plan.csv", "ab", [], range(70, 112), [d for d in range(112) if d % 7 > 4])
+    for night, week in enumerate(range(10, 15), 1):
+        first_day = 0 if night == 1 else 7 * max(week + 1 - week_count, 0)
+        days = [day for day in range(first_day, 7 * week + 1) if day % 7 < 5]
+        write_days(export / "history.csv", "ab", days, [], range(0, 112, 7))
+        assert nights.run_night(night, f"--data={export}") == 0, night
+        for earlier_week in range(10, week + 1):
+            assert count_promotion_days(nights.state / "dataset", earlier_week) == [3, 3], night

@@ -514,6 +514,9 @@ class GroupWriter:
         for slab, records in self._iterate_slabs():
             offset = slab[0][0]
             planes = self._scatter_records(records, offset, slab[-1][1] - offset)
+            if (first_index := self._settings.overlap.first_planned_index) is not None:
+                is_earlier = np.arange(offset, slab[-1][1]) < first_index
+                planes[:, np.isnan(planes[0]) & is_earlier] = np.nan
             old_planes = self._read_old_planes(planes, offset)
             if old_planes is not None and self._settings.overlap.restored_spans:
                 self._clear_unreplaced_plans(planes, old_planes, offset)

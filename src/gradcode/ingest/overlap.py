@@ -76,6 +76,8 @@ class OverlapPlan(Struct, frozen=True):
     restored_spans: dict[str, tuple[int, int]] = {}  # In a restoration, TableRecord.replaced_spans.
     withdraws_plans: bool = False  # The table replaces sums, and so the plans of its cells too.
     has_skipped_plans: bool = False  # A skipped file of such a table has rows without a target.
+    # Earlier rows without a target are of unchanged files, and are not written again.
+    first_planned_index: int | None = None
 
     def clip_bounds(self, start: int, stop: int) -> "OverlapPlan":
         """Return the plan for the time indices from start to stop."""

@@ -691,12 +691,16 @@ class Preparation:
             self.source, table_splits, frequency, stored_count, column_count
         )
         if config.duplicates == "sum":
-            unchanged = self._unchanged_indices
+            unchanged, required = self._unchanged_indices, set[int]()
             if self.base and unchanged:
                 timestamps = self._read_base_times(self.base).target_timestamps
                 required = skipped_plans.list_required_files(unchanged, records, timestamps)
-                unchanged = unchanged - required
-            summary, overlap = self._plan_sums(summary, frequency, unchanged)
+                if config.overlap in REPLACING_RULES:
+                    required |= skipped_plans.list_replaced_files(unchanged, records, timestamps)
+            summary, overlap = self._plan_sums(summary, frequency, unchanged - required)
+            if required:
+                first_index = skipped_plans.find_first_changed_index(unchanged)
+                overlap = replace(overlap, first_planned_index=first_index)
         elif self.base and (config.overlap or "replace") != "replace":  # Release 0.4.0 stored it.
             overlap = OverlapPlan("error", file_name=self._table, advice=UNSUMMED_ADVICE)
         revised: dict[int, int] = {}

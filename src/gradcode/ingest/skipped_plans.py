@@ -36,12 +36,16 @@ class SkippedPlans(Struct, frozen=True):
     series_count: int  # Of the dataset.
     column_count: int
 
-    def _select_splits(self, splits: list[SplitSummary], index: int) -> list[SplitSummary]:
-        """Return the splits that have planned rows at the time index."""
+    def _select_splits(
+        self, splits: list[SplitSummary], indices: int | IntegerArray
+    ) -> list[SplitSummary]:
+        """Return the splits that have planned rows at one of the time indices."""
         return [
             split
             for split in splits
-            if index in compute_time_indices(_list_planned_timestamps([split]), self.frequency)
+            if np.isin(
+                compute_time_indices(_list_planned_timestamps([split]), self.frequency), indices
+            ).any()
         ]
 
     def _exceeds_limit(self, index: int) -> bool:
@@ -72,6 +76,40 @@ class SkippedPlans(Struct, frozen=True):
             has_later_plan = times[-1] > get_clock_times(targets.get_timestamps()).max()
             is_required = has_later_plan and self._exceeds_limit(index)
         return {split.key[0] for split in self._select_splits(unchanged, index) if is_required}
+
+    def list_replaced_files(
+        self, unchanged_indices: Set[int], records: CellRecords, stored_targets: IntegerArray
+    ) -> set[int]:
+        """Return the unchanged files whose planned rows a replacing data.overlap would drop.
+
+        They are in a period with several times, and the append has no records of it.
+        """
+        changed = [split for split in self.splits if split.key[0] not in unchanged_indices]
+        targets = merge_target_ranges(split.target_range for split in changed)
+        stored_times = get_clock_times(stored_targets)
+        if not targets or get_clock_times(targets.get_timestamps()).min() > stored_times.max():
+            return set()
+        start, stop = targets.compute_index_bounds(self.frequency)
+        unchanged = [split for split in self.splits if split.key[0] in unchanged_indices]
+        timestamps = np.union1d(_list_planned_timestamps(unchanged), stored_targets)
+        indices, counts = np.unique(
+            compute_time_indices(timestamps, self.frequency), return_counts=True
+        )
+        last_stored_index = int(compute_time_indices(stored_targets, self.frequency).max())
+        last_index = max(last_stored_index, stop - 1)
+        recorded = [i for i in (last_stored_index, last_index) if records.get(i)]
+        is_recorded = np.isin(indices, recorded) & (indices >= last_index - 1)
+        indices = indices[(start <= indices) & (indices < stop) & (counts > 1) & ~is_recorded]
+        return {split.key[0] for split in self._select_splits(unchanged, indices)}
+
+    def find_first_changed_index(self, unchanged_indices: Set[int]) -> int:
+        """Return the first time index of the other files, of which there must be one."""
+        timestamps = [
+            split.timestamp_range[0]
+            for split in self.splits
+            if split.key[0] not in unchanged_indices
+        ]
+        return int(compute_time_indices(np.array(timestamps), self.frequency).min())
 
     def _read_plans(
         self, splits: list[SplitSummary], index: int, period: TrackedPeriod
