@@ -429,3 +429,11 @@ def test_first_target_of_a_week_without_records_keeps_all_rows_of_a_skipped_plan
     expected = read_column(prepare_table(tables, tmp_path / "expected", **WEEKLY_SUMS), 10, 11)
     means = read_column(find_dataset(str(location)), 10, 11)
     assert means == pytest.approx(expected, abs=1e-4)
+
+
+def test_records_of_small_periods_share_blobs(tmp_path):
+    table = write_days(tmp_path / "0.csv", "ab", range(70), range(70, 770), [74, 760])
+    prepare_table(table, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    assert len(read_pointer(str(location)).planned_rows) <= 5
+    run_command("prepare", write_days(tmp_path / "1.csv", "a", [], [761]), location, "--append")
+    assert count_promotion_days(location, 108) == [1, 1]

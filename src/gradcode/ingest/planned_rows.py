@@ -24,6 +24,8 @@ from gradcode.calendars.timestamps import (
 )
 
 MAX_RECORDED_VALUE_COUNT = 1_000_000  # For each period. A value takes about 300 bytes of memory.
+JOINED_PERIOD_COUNT = 32  # The records of at most this many consecutive periods share a blob.
+MAX_JOINED_SIZE = 1 << 15  # Of such a blob, in bytes.
 # The record of this key has only a last_actual_time, which no row of an unrecorded cell follows.
 UNRECORDED_CELLS_KEY = ("", -1)
 
@@ -248,8 +250,20 @@ def merge_records(periods: dict[int, TrackedPeriod], changes: Iterable[CellRecor
 
 
 def encode_records(records: CellRecords) -> list[bytes]:
-    """Return one zlib stream for each period, so that an unchanged period keeps its blobs."""
-    return [zlib.compress(msgpack.encode({index: cells})) for index, cells in records.items()]
+    """Return one zlib stream for each period, with the small ones of nearby periods joined.
+
+    A change of one period leaves the items of the periods in other spans unchanged.
+    """
+    items: list[bytes] = []
+    last_span = None
+    for index, cells in records.items():
+        stream, span = zlib.compress(msgpack.encode({index: cells})), index // JOINED_PERIOD_COUNT
+        if span == last_span and len(items[-1]) + len(stream) <= MAX_JOINED_SIZE:
+            items[-1] += stream
+        else:
+            items.append(stream)
+        last_span = span
+    return items
 
 
 def decode_records(data: bytes) -> CellRecords:
