@@ -63,3 +63,19 @@ def test_replacing_export_keeps_the_unchanged_plan_of_earlier_weeks(
         assert nights.run_night(night, f"--data={export}") == 0, night
         for earlier_week in range(10, week + 1):
             assert count_promotion_days(nights.state / "dataset", earlier_week) == [3, 3], night
+
+
+@pytest.mark.parametrize("is_revised", [True, False])
+def test_replacing_export_accepts_plan_files_that_share_a_week_without_records(
+    nights, tmp_path, monkeypatch, is_revised
+):
+    monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", 0)
+    nights.job_file.write_text(WEEKLY_PLANS + '\noverlap = "replace"')
+    (export := tmp_path / "export").mkdir()
+    write_days(export / "plan-1.csv", "ab", [], range(70, 80), [78])
+    for night in 1, 2:
+        promotion_days = [81] if is_revised and night == 2 else []
+        write_days(export / "plan-2.csv", "ab", [], range(80, 91), promotion_days)
+        write_days(export / "history.csv", "ab", range(69 + night), [])
+        assert nights.run_night(night, f"--data={export}") == 0, night
+    assert count_promotion_days(nights.state / "dataset", 11) == [1 + is_revised] * 2

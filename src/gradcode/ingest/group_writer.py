@@ -284,7 +284,7 @@ class GroupWriter:
     def _match_replaced_cells(self, planes: Planes, old_planes: Planes, indices: Any) -> np.ndarray:
         """Return whether the appended rows of a cell are all that it keeps."""
         overlap = self._settings.overlap
-        is_complete = overlap.withdraws_plans and not overlap.has_skipped_plans
+        is_complete = overlap.withdraws_plans & ~np.isin(indices, overlap.skipped_plan_indices)
         return np.asarray(is_complete & ~self._match_kept_sums(planes, old_planes, indices))
 
     def _check_partial_revisions(self, planes: Planes, old_planes: Planes, start: int) -> None:

@@ -75,7 +75,7 @@ class OverlapPlan(Struct, frozen=True):
     replaces_plans: bool = False  # With --replace, no stored planned row of a new cell is kept.
     restored_spans: dict[str, tuple[int, int]] = {}  # In a restoration, TableRecord.replaced_spans.
     withdraws_plans: bool = False  # The table replaces sums, and so the plans of its cells too.
-    has_skipped_plans: bool = False  # A skipped file of such a table has rows without a target.
+    skipped_plan_indices: list[int] = []  # The time indices of its skipped files' planned rows.
     # Earlier rows without a target are of unchanged files, and are not written again.
     first_planned_index: int | None = None
 

@@ -691,14 +691,17 @@ class Preparation:
             self.source, table_splits, frequency, stored_count, column_count
         )
         if config.duplicates == "sum":
-            unchanged, required = self._unchanged_indices, set[int]()
+            unchanged, requires_plans = self._unchanged_indices, False
             if self.base and unchanged:
-                timestamps = self._read_base_times(self.base).target_timestamps
-                required = skipped_plans.list_required_files(unchanged, records, timestamps)
-                if config.overlap in REPLACING_RULES:
-                    required |= skipped_plans.list_replaced_files(unchanged, records, timestamps)
-            summary, overlap = self._plan_sums(summary, frequency, unchanged - required)
-            if required:
+                arguments = unchanged, records, self._read_base_times(self.base).target_timestamps
+                requires_plans = skipped_plans.requires_current_plan(*arguments) or (
+                    config.overlap in REPLACING_RULES
+                    and skipped_plans.requires_replaced_plans(*arguments)
+                )
+            # Files may share periods, so all plans are delivered again or none.
+            skipped = set[int]() if requires_plans else unchanged
+            summary, overlap = self._plan_sums(summary, frequency, skipped)
+            if requires_plans:
                 first_index = skipped_plans.find_first_changed_index(unchanged)
                 overlap = replace(overlap, first_planned_index=first_index)
         elif self.base and (config.overlap or "replace") != "replace":  # Release 0.4.0 stored it.

@@ -29,6 +29,10 @@ def _list_planned_timestamps(splits: list[SplitSummary]) -> IntegerArray:
     return np.unique(np.array([t for split in splits for t in split.planned_counts], np.int64))
 
 
+def list_planned_indices(splits: list[SplitSummary], frequency: Frequency) -> IntegerArray:
+    return np.unique(compute_time_indices(_list_planned_timestamps(splits), frequency))
+
+
 class SkippedPlans(Struct, frozen=True):
     source: RowSource
     splits: list[SplitSummary]  # Of the whole table.
@@ -36,62 +40,53 @@ class SkippedPlans(Struct, frozen=True):
     series_count: int  # Of the dataset.
     column_count: int
 
-    def _select_splits(
-        self, splits: list[SplitSummary], indices: int | IntegerArray
-    ) -> list[SplitSummary]:
-        """Return the splits that have planned rows at one of the time indices."""
-        return [
-            split
-            for split in splits
-            if np.isin(
-                compute_time_indices(_list_planned_timestamps([split]), self.frequency), indices
-            ).any()
-        ]
+    def _select_splits(self, splits: list[SplitSummary], index: int) -> list[SplitSummary]:
+        """Return the splits that have planned rows at the time index."""
+        return [split for split in splits if index in list_planned_indices([split], self.frequency)]
 
     def _exceeds_limit(self, index: int) -> bool:
         counts = count_planned_rows((split.planned_counts for split in self.splits), self.frequency)
         return exceeds_record_limit(counts[index], self.series_count, self.column_count)
 
-    def list_required_files(
+    def requires_current_plan(
         self, unchanged_indices: Set[int], records: CellRecords, stored_targets: IntegerArray
-    ) -> set[int]:
-        """Return the unchanged files that must restate the plan of the last target's period.
+    ) -> bool:
+        """Return whether the unchanged files must restate the plan of the last target's period.
 
         That period cannot have records: it is too large, or its targets began without them.
         stored_targets are the timestamps of the dataset's targets.
         """
         changed = [split for split in self.splits if split.key[0] not in unchanged_indices]
         if not (targets := merge_target_ranges(split.target_range for split in changed)):
-            return set()
+            return False
         index = targets.compute_index_bounds(self.frequency)[1] - 1
         unchanged = [split for split in self.splits if split.key[0] in unchanged_indices]
         timestamps = _list_planned_timestamps(unchanged)
         timestamps = timestamps[compute_time_indices(timestamps, self.frequency) == index]
         times = np.unique(get_clock_times(timestamps))
         if len(times) < 2 or times[-1] <= get_clock_times(stored_targets).max():
-            return set()
+            return False
         if index in compute_time_indices(stored_targets, self.frequency):
-            is_required = not records.get(index)
-        else:
-            has_later_plan = times[-1] > get_clock_times(targets.get_timestamps()).max()
-            is_required = has_later_plan and self._exceeds_limit(index)
-        return {split.key[0] for split in self._select_splits(unchanged, index) if is_required}
+            return not records.get(index)
+        has_later_plan = times[-1] > get_clock_times(targets.get_timestamps()).max()
+        return bool(has_later_plan) and self._exceeds_limit(index)
 
-    def list_replaced_files(
+    def requires_replaced_plans(
         self, unchanged_indices: Set[int], records: CellRecords, stored_targets: IntegerArray
-    ) -> set[int]:
-        """Return the unchanged files whose planned rows a replacing data.overlap would drop.
+    ) -> bool:
+        """Return whether the unchanged files must accompany files that replace sums.
 
-        They are in a period with several times, and the append has no records of it.
+        They have planned rows in a period with several times, and either its sums are replaced
+        without records, or the other files replace its plan.
         """
         changed = [split for split in self.splits if split.key[0] not in unchanged_indices]
         targets = merge_target_ranges(split.target_range for split in changed)
         stored_times = get_clock_times(stored_targets)
         if not targets or get_clock_times(targets.get_timestamps()).min() > stored_times.max():
-            return set()
+            return False
         start, stop = targets.compute_index_bounds(self.frequency)
         unchanged = [split for split in self.splits if split.key[0] in unchanged_indices]
-        timestamps = np.union1d(_list_planned_timestamps(unchanged), stored_targets)
+        timestamps = np.union1d(_list_planned_timestamps(self.splits), stored_targets)
         indices, counts = np.unique(
             compute_time_indices(timestamps, self.frequency), return_counts=True
         )
@@ -99,8 +94,10 @@ class SkippedPlans(Struct, frozen=True):
         last_index = max(last_stored_index, stop - 1)
         recorded = [i for i in (last_stored_index, last_index) if records.get(i)]
         is_recorded = np.isin(indices, recorded) & (indices >= last_index - 1)
-        indices = indices[(start <= indices) & (indices < stop) & (counts > 1) & ~is_recorded]
-        return {split.key[0] for split in self._select_splits(unchanged, indices)}
+        is_replaced = (start <= indices) & (indices < stop) & ~is_recorded
+        is_replaced |= np.isin(indices, list_planned_indices(changed, self.frequency))
+        is_planned = np.isin(indices, list_planned_indices(unchanged, self.frequency))
+        return bool((is_replaced & is_planned & (counts > 1)).any())
 
     def find_first_changed_index(self, unchanged_indices: Set[int]) -> int:
         """Return the first time index of the other files, of which there must be one."""

@@ -32,6 +32,7 @@ from gradcode.ingest.overlap import (
 )
 from gradcode.ingest.row_sources import TableSource
 from gradcode.ingest.shared_series import collect_id_hashes
+from gradcode.ingest.skipped_plans import list_planned_indices
 from gradcode.ingest.table_scan import (
     SplitSummary,
     TableSummary,
@@ -340,8 +341,8 @@ class SummedTable(Struct, frozen=True):
             return OverlapPlan("error", file_name=name, advice=OFFSET_ADVICE)
         name = self._describe_files(splits, stored.target_range, frequency)
         name = name or self._describe_files(splits, table, frequency)
+        skipped_splits = [split for split in summary.splits if split.key[0] in skipped_indices]
         if rule in REPLACING_RULES:
-            skipped_splits = [split for split in summary.splits if split.key[0] in skipped_indices]
             runs = [(name, table)]
             if not bounds and self._describe_files(skipped_splits, table, frequency):
                 runs = self._list_runs(splits, frequency)  # Sums between the runs are kept.
@@ -366,7 +367,5 @@ class SummedTable(Struct, frozen=True):
             name,
             continued_periods=periods,
             withdraws_plans=rule in REPLACING_RULES,
-            has_skipped_plans=any(
-                split.planned_counts for split in summary.splits if split.key[0] in skipped_indices
-            ),
+            skipped_plan_indices=list_planned_indices(skipped_splits, frequency).tolist(),
         )
