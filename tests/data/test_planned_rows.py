@@ -437,3 +437,14 @@ def test_records_of_small_periods_share_blobs(tmp_path):
     assert len(read_pointer(str(location)).planned_rows) <= 5
     run_command("prepare", write_days(tmp_path / "1.csv", "a", [], [761]), location, "--append")
     assert count_promotion_days(location, 108) == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A cell without rows is not written")
+def test_replacing_export_withdraws_the_whole_plan_of_a_week(location, tmp_path):
+    options = "--append", "--set=data.overlap=replace_periods"
+    run_command(
+        "prepare", write_days(tmp_path / "2.csv", "ab", [], [79], [79]), location, "--append"
+    )
+    table = write_days(tmp_path / "1.csv", "ab", range(72), [*range(72, 77), *range(84, 91)])
+    run_command("prepare", table, location, *options)
+    assert not (read_column(find_dataset(str(location)), 11, 12) > 0).any()

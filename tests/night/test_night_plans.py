@@ -79,3 +79,14 @@ def test_replacing_export_accepts_plan_files_that_share_a_week_without_records(
         write_days(export / "history.csv", "ab", range(69 + night), [])
         assert nights.run_night(night, f"--data={export}") == 0, night
     assert count_promotion_days(nights.state / "dataset", 11) == [1 + is_revised] * 2
+
+
+def test_replacing_export_withdraws_the_rest_of_a_week_of_an_unchanged_plan(nights, tmp_path):
+    nights.job_file.write_text(WEEKLY_PLANS + '\noverlap = "replace"')
+    (export := tmp_path / "export").mkdir()
+    write_days(export / "plan-1.csv", "ab", [], range(77, 80))
+    for night, first_day in (1, 80), (2, 84):
+        write_days(export / "plan-2.csv", "ab", [], range(first_day, 91), [81])
+        write_days(export / "history.csv", "ab", range(69 + night), [])
+        assert nights.run_night(night, f"--data={export}") == 0, night
+    assert count_promotion_days(nights.state / "dataset", 11) == [0, 0]

@@ -77,7 +77,7 @@ class SkippedPlans(Struct, frozen=True):
         """Return whether the unchanged files must accompany files that replace sums.
 
         They have planned rows in a period with several times, and either its sums are replaced
-        without records, or the other files replace its plan.
+        without records, or the plan of the other files reaches it.
         """
         changed = [split for split in self.splits if split.key[0] not in unchanged_indices]
         targets = merge_target_ranges(split.target_range for split in changed)
@@ -95,7 +95,8 @@ class SkippedPlans(Struct, frozen=True):
         recorded = [i for i in (last_stored_index, last_index) if records.get(i)]
         is_recorded = np.isin(indices, recorded) & (indices >= last_index - 1)
         is_replaced = (start <= indices) & (indices < stop) & ~is_recorded
-        is_replaced |= np.isin(indices, list_planned_indices(changed, self.frequency))
+        if len(planned_indices := list_planned_indices(changed, self.frequency)):
+            is_replaced |= (start <= indices) & (indices <= planned_indices[-1])
         is_planned = np.isin(indices, list_planned_indices(unchanged, self.frequency))
         return bool((is_replaced & is_planned & (counts > 1)).any())
 
