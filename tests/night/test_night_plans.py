@@ -90,3 +90,23 @@ def test_replacing_export_withdraws_the_rest_of_a_week_of_an_unchanged_plan(nigh
         write_days(export / "history.csv", "ab", range(69 + night), [])
         assert nights.run_night(night, f"--data={export}") == 0, night
     assert count_promotion_days(nights.state / "dataset", 11) == [0, 0]
+
+
+def test_cancelled_shipment_restores_the_unchanged_plan_of_its_day(nights, tmp_path):
+    nights.job_file.write_text(WEEKLY_PLANS + '\noverlap = "replace"')
+    (export := tmp_path / "export").mkdir()
+    write_days(export / "plan.csv", "ab", [], range(70, 84), [72])
+    for night, days in enumerate([range(70), range(73), [*range(72), 73]], 1):
+        write_days(export / "history.csv", "ab", days, [], [72])
+        assert nights.run_night(night, f"--data={export}") == 0, night
+    assert count_promotion_days(nights.state / "dataset") == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An elapsed row deletes a record")
+def test_extended_plan_with_elapsed_days_does_not_block_the_week(nights, tmp_path):
+    nights.job_file.write_text(WEEKLY_PLANS)
+    (export := tmp_path / "export").mkdir()
+    for night, days in enumerate([range(70), [70], [71], [72]], 1):
+        write_days(export / "plan.csv", "ab", [], range(70, 84 + 7 * (night > 2)), [73, 74, 75])
+        write_days(export / "today.csv", "a" if night == 2 else "ab", days, [])
+        assert nights.run_night(night, f"--data={export}") == 0, night

@@ -75,6 +75,8 @@ class TrackedPeriod(Struct, frozen=True):
         if plan_count == count:  # The totals differ after a correction by another table.
             tolerance = 1e-6 * sum(abs(value) for _, value in plan.planned_rows)
             return plan if abs(plan_total - total) <= tolerance else None
+        if plan_count > count:  # A later append has replaced the mean.
+            return None
         # Other files have the rest of the mean. A first target would otherwise replace all of it.
         return plan if any(row[2] for row in rows) or plan_count + len(rows) >= count else None
 

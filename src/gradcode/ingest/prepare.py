@@ -693,10 +693,12 @@ class Preparation:
         if config.duplicates == "sum":
             unchanged, requires_plans = self._unchanged_indices, False
             if self.base and unchanged:
-                arguments = unchanged, records, self._read_base_times(self.base).target_timestamps
-                requires_plans = skipped_plans.requires_current_plan(*arguments) or (
+                timestamps = self._read_base_times(self.base).target_timestamps
+                requires_plans = skipped_plans.requires_current_plan(
+                    unchanged, records, timestamps
+                ) or (
                     config.overlap in REPLACING_RULES
-                    and skipped_plans.requires_replaced_plans(*arguments)
+                    and skipped_plans.requires_replaced_plans(unchanged, timestamps)
                 )
             # Files may share periods, so all plans are delivered again or none.
             skipped = set[int]() if requires_plans else unchanged

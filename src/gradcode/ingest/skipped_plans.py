@@ -72,12 +72,11 @@ class SkippedPlans(Struct, frozen=True):
         return bool(has_later_plan) and self._exceeds_limit(index)
 
     def requires_replaced_plans(
-        self, unchanged_indices: Set[int], records: CellRecords, stored_targets: IntegerArray
+        self, unchanged_indices: Set[int], stored_targets: IntegerArray
     ) -> bool:
         """Return whether the unchanged files must accompany files that replace sums.
 
-        They have planned rows in a period with several times, and either its sums are replaced
-        without records, or the plan of the other files reaches it.
+        They have planned rows in a period with several times, within the range of those files.
         """
         changed = [split for split in self.splits if split.key[0] not in unchanged_indices]
         targets = merge_target_ranges(split.target_range for split in changed)
@@ -90,11 +89,7 @@ class SkippedPlans(Struct, frozen=True):
         indices, counts = np.unique(
             compute_time_indices(timestamps, self.frequency), return_counts=True
         )
-        last_stored_index = int(compute_time_indices(stored_targets, self.frequency).max())
-        last_index = max(last_stored_index, stop - 1)
-        recorded = [i for i in (last_stored_index, last_index) if records.get(i)]
-        is_recorded = np.isin(indices, recorded) & (indices >= last_index - 1)
-        is_replaced = (start <= indices) & (indices < stop) & ~is_recorded
+        is_replaced = (start <= indices) & (indices < stop)
         if len(planned_indices := list_planned_indices(changed, self.frequency)):
             is_replaced |= (start <= indices) & (indices <= planned_indices[-1])
         is_planned = np.isin(indices, list_planned_indices(unchanged, self.frequency))
@@ -136,8 +131,12 @@ class SkippedPlans(Struct, frozen=True):
         plans = defaultdict[tuple[str, int], list[tuple[int, float]]](list)
         file_indices = sorted({file_index for file_index, _ in conventions})
         for part in map_splits(self.source, file_indices, conventions.__contains__, read_values):
+            part_plans = defaultdict[tuple[str, int], list[tuple[int, float]]](list)
             for key, values in part:
-                plans[key] += values
+                part_plans[key] += values
+            for key, values in part_plans.items():  # A later file restates the rows of a time.
+                times = dict(values)
+                plans[key] = [row for row in plans[key] if row[0] not in times] + values
         return {key: CellRows(planned_rows=sorted(values)) for key, values in plans.items()}
 
     def complete_periods(
