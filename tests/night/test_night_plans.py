@@ -110,3 +110,13 @@ def test_extended_plan_with_elapsed_days_does_not_block_the_week(nights, tmp_pat
         write_days(export / "plan.csv", "ab", [], range(70, 84 + 7 * (night > 2)), [73, 74, 75])
         write_days(export / "today.csv", "a" if night == 2 else "ab", days, [])
         assert nights.run_night(night, f"--data={export}") == 0, night
+
+
+def test_replacing_export_keeps_an_unchanged_plan_of_one_row_a_week(nights, tmp_path):
+    nights.job_file.write_text(WEEKLY_PLANS + '\noverlap = "replace"')
+    (export := tmp_path / "export").mkdir()
+    write_days(export / "plan.csv", "ab", [], [70, 77], [70])
+    for night, days in enumerate([range(70), [*range(70), 71]], 1):
+        write_days(export / "history.csv", "ab", days, [])
+        assert nights.run_night(night, f"--data={export}") == 0, night
+    assert count_promotion_days(nights.state / "dataset") == [3.5, 3.5]

@@ -698,7 +698,9 @@ class Preparation:
                     unchanged, records, timestamps
                 ) or (
                     config.overlap in REPLACING_RULES
-                    and skipped_plans.requires_replaced_plans(unchanged, timestamps)
+                    and skipped_plans.requires_replaced_plans(
+                        unchanged, timestamps, times.timestamps
+                    )
                 )
             # Files may share periods, so all plans are delivered again or none.
             skipped = set[int]() if requires_plans else unchanged

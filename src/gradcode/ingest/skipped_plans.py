@@ -72,11 +72,12 @@ class SkippedPlans(Struct, frozen=True):
         return bool(has_later_plan) and self._exceeds_limit(index)
 
     def requires_replaced_plans(
-        self, unchanged_indices: Set[int], stored_targets: IntegerArray
+        self, unchanged_indices: Set[int], stored_targets: IntegerArray, timestamps: IntegerArray
     ) -> bool:
         """Return whether the unchanged files must accompany files that replace sums.
 
         They have planned rows in a period with several times, within the range of those files.
+        timestamps are the distinct ones of the dataset after the append.
         """
         changed = [split for split in self.splits if split.key[0] not in unchanged_indices]
         targets = merge_target_ranges(split.target_range for split in changed)
@@ -85,7 +86,6 @@ class SkippedPlans(Struct, frozen=True):
             return False
         start, stop = targets.compute_index_bounds(self.frequency)
         unchanged = [split for split in self.splits if split.key[0] in unchanged_indices]
-        timestamps = np.union1d(_list_planned_timestamps(self.splits), stored_targets)
         indices, counts = np.unique(
             compute_time_indices(timestamps, self.frequency), return_counts=True
         )
