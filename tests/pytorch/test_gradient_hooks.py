@@ -97,3 +97,33 @@ def test_activation_of_a_sample_has_the_gradient_of_the_whole_batch(tmp_path, ho
     write_files(tmp_path, {"model.py": SAMPLE_SOURCE})
     spec = prepare_job(tmp_path, "create_model", {"hook": hook}, file=tmp_path / "model.py")
     assert compute_batch_gradient(spec, load_task(spec), version=1)[1][0] == pytest.approx(1)
+
+
+SPARSE_SOURCE = """
+import torch
+from torch import nn
+
+def create_model(statement):
+    model = nn.Sequential(nn.Embedding(50, 4, sparse=True), nn.Linear(4, 3))
+    exec(statement, {"weight": model[0].weight})
+    return model, nn.CrossEntropyLoss(), [(x % 50, x % 3) for x in torch.arange(300)]
+"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "weight.register_hook(lambda gradient: None)",
+        "weight.register_hook(lambda gradient: gradient.coalesce())",
+        "weight.register_post_accumulate_grad_hook(lambda parameter: None)",
+    ],
+)
+def test_hook_of_a_sparse_embedding_preserves_the_gradient(tmp_path, statement):
+    write_files(tmp_path, {"model.py": SPARSE_SOURCE})
+    specs = [
+        prepare_job(tmp_path, "create_model", {"statement": x}, file=tmp_path / "model.py")
+        for x in (statement, "pass")
+    ]
+    actual, expected = (compute_batch_gradient(x, load_task(x), version=4)[1] for x in specs)
+    assert expected[:200].any()
+    assert actual == pytest.approx(expected, abs=1e-6)

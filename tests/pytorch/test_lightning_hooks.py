@@ -228,6 +228,13 @@ def test_hook_that_ends_the_evaluation_mode_of_the_factory_is_refused():
         check_hooks(module=module, result="module.eval(), Data()")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the root is checked")
+def test_hook_that_ends_the_evaluation_mode_of_a_submodule_is_refused():
+    module = MODE_HOOK.format("on_train_epoch_start", "self")
+    with pytest.raises(InputError, match="may change the training with"):
+        check_hooks(module=module, result="(module.layer.eval() and module), Data()")
+
+
 @pytest.mark.parametrize(
     ("hook", "receiver"), [("on_train_epoch_end", "self.layer"), ("on_validation_end", "self")]
 )

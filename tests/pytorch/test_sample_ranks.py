@@ -159,3 +159,40 @@ def test_ranking_that_starts_after_the_trial_stops_the_job(tmp_path, kind):
     task._training.model.is_mining = True
     with pytest.raises(InputError, match="halves of a shard"):
         compute_batch_gradient(spec, task, version=4)
+
+
+TRANSFORMS = {
+    "grad": "slopes = torch.func.grad(lambda z: model.head(z).sum())(x)",
+    "vjp": "slopes = torch.func.vjp(model.head, x)[1](torch.ones_like(x))[0]",
+}
+
+
+@pytest.mark.parametrize("name", TRANSFORMS)
+@pytest.mark.parametrize(
+    "loss", ["(n * errors.detach().softmax(0) * errors).mean()", "errors.topk(n // 2)[0].sum() / n"]
+)
+def test_function_transform_does_not_disable_the_checks(tmp_path, name, loss):
+    statements = f"{TRANSFORMS[name]}; errors = errors + slopes.square().sum(1); loss = {loss}"
+    with pytest.raises(InputError, match="do not add up"):
+        prepare_loss(tmp_path, statements, "padded")
+
+
+@pytest.mark.parametrize("name", TRANSFORMS)
+def test_function_transform_of_reordered_samples_is_accepted(tmp_path, name):
+    statements = f"""
+order = (lengths / 10).argsort(descending=True)
+x, y = x[order], y[order]
+{TRANSFORMS[name]}
+loss = ((x + slopes) * torch.rand_like(x) - y).square().mean()
+"""
+    task = load_task(spec := prepare_loss(tmp_path, statements, "padded"))
+    assert compute_batch_gradient(spec, task, version=4)[1].any()
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the keys are not sample-major")
+def test_ranking_within_each_sample_may_have_transposed_keys(tmp_path):
+    statements = """
+values, order = x.T.flatten().sort()
+loss = (values[(order % n).argsort(stable=True)[2::3]] - y[:, 0]).square().mean()
+"""
+    prepare_loss(tmp_path, statements, "padded")

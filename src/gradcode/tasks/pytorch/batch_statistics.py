@@ -60,6 +60,12 @@ def _has_weight_matrix(arguments: Any) -> bool:
     return any(isinstance(item, torch.nn.Parameter) and item.ndim > 1 for item in leaves)
 
 
+def _compute_input_digest(tensor: torch.Tensor) -> tuple[torch.Size, str]:
+    """Within a torch.func transform, tensor is a wrapper without storage."""
+    with torch._C._DisableFuncTorch():
+        return compute_state_digest(torch.func.debug_unwrap(tensor))
+
+
 def _get_address(tensor: torch.Tensor) -> int:
     return tensor.untyped_storage().data_ptr() if tensor.layout is torch.strided else 0
 
@@ -83,7 +89,7 @@ class ReductionRecorder(TorchFunctionMode):
         if not args or not isinstance(values := args[0], torch.Tensor) or values.is_nested:
             return result
         if values.is_floating_point() and _has_weight_matrix((args[1:], kwargs)):
-            self.layer_digests.append(compute_state_digest(values))
+            self.layer_digests.append(_compute_input_digest(values))
         if name in ("sort", "topk"):
             self._sorts[_get_address(result[0])] = values, result[0]
         elif name == "__getitem__" and self._sorts and not result.ndim:

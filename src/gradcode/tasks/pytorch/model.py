@@ -132,7 +132,7 @@ def _leave_evaluation_mode(training: Training, keeps_frozen_modes: bool) -> None
 
 
 @contextmanager
-def _divide_before_hooks(parameter: torch.Tensor, divisor: float) -> Iterator[None]:
+def _divide_before_hooks(parameter: torch.Tensor, divisor: torch.Tensor) -> Iterator[None]:
     """Divide the gradient of parameter by divisor before its other hooks run."""
     with parameter.register_hook(lambda x: None if x is None else x / divisor):
         hooks = parameter._backward_hooks or {}
@@ -376,13 +376,15 @@ class FlatModel:
             if item._backward_hooks or item._post_accumulate_grad_hooks
             if item.requires_grad and weight and self._rules.scales_after_hooks
         ]
+        # Under operator interception, a sparse gradient cannot be scaled by a Python float.
+        factors = [(item, item.new_tensor(weight)) for item in hooked_parameters]
         with ExitStack() as stack:
-            for parameter in hooked_parameters:
-                stack.enter_context(_divide_before_hooks(parameter, weight))
+            for parameter, factor in factors:
+                stack.enter_context(_divide_before_hooks(parameter, factor))
             (loss * weight).backward()
-        for parameter in hooked_parameters:
+        for parameter, factor in factors:
             if parameter.grad is not None:
-                parameter.grad = parameter.grad * weight
+                parameter.grad = parameter.grad * factor
 
     def read_usage_flags(self) -> int:
         """Return GradientMetadata.used_tensors. Call this before move_gradient."""
