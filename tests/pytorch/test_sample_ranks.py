@@ -189,6 +189,25 @@ loss = ((x + slopes) * torch.rand_like(x) - y).square().mean()
     assert compute_batch_gradient(spec, task, version=4)[1].any()
 
 
+VMAP_ERRORS = """
+slopes = torch.vmap(torch.func.grad(lambda z: model.head(z).sum()))(x)
+errors = errors + slopes.square().sum(1)
+"""
+
+
+def test_weighted_mean_with_vmap_is_accepted(tmp_path):
+    statements = f"{VMAP_ERRORS}loss = (errors * y[:, 0]).sum() / y[:, 0].sum()"
+    task = load_task(spec := prepare_loss(tmp_path, statements, "padded"))
+    assert compute_batch_gradient(spec, task, version=4)[1].any()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recorded pass is skipped")
+def test_normalized_weights_with_vmap_are_refused(tmp_path):
+    statements = f"{VMAP_ERRORS}loss = (n * errors.detach().softmax(0) * errors).mean()"
+    with pytest.raises(InputError, match="do not add up"):
+        prepare_loss(tmp_path, statements, "padded")
+
+
 @pytest.mark.xfail(strict=True, raises=InputError, reason="the keys are not sample-major")
 def test_ranking_within_each_sample_may_have_transposed_keys(tmp_path):
     statements = """

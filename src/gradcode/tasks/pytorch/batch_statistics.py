@@ -61,9 +61,16 @@ def _has_weight_matrix(arguments: Any) -> bool:
 
 
 def _compute_input_digest(tensor: torch.Tensor) -> tuple[torch.Size, str]:
-    """Within a torch.func transform, tensor is a wrapper without storage."""
+    """Remove the wrappers of torch.func.grad and vjp, which have no storage.
+
+    A batched tensor of vmap raises, so its pass is skipped: its reductions cannot be read.
+    """
+    while torch._C._functorch.is_gradtrackingtensor(tensor):
+        tensor = torch._C._functorch.get_unwrapped(tensor)
+    if torch._C._functorch.is_batchedtensor(tensor):
+        raise RuntimeError("a batched tensor of vmap has no digest")
     with torch._C._DisableFuncTorch():
-        return compute_state_digest(torch.func.debug_unwrap(tensor))
+        return compute_state_digest(tensor)
 
 
 def _get_address(tensor: torch.Tensor) -> int:
