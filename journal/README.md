@@ -259,6 +259,11 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [On a full disk, etcd can lack the room to restart for a minute (open)](bugs/storage/etcd-restarts-without-room-for-its-log.md)
 - [The horizon's last time step ignores the covariate of the next one (open)](bugs/forecaster/last-step-ignores-next-covariate.md)
 - [An hourly lane lost its weekly peak day for four weeks after its volume tripled (open in part)](bugs/forecaster/rise-hides-weekly-peak.md)
+- [A week whose whole plan a replacing export withdraws keeps its mean (open)](bugs/data/withdrawn-week-keeps-its-mean.md)
+- [After a plan that keeps its elapsed days is extended, nights refuse the week's shipments (open)](bugs/operations/extended-plan-blocks-rest-of-week.md)
+- [A `torch.func` transform disabled the checks of loss weights (open in part)](bugs/pytorch/function-transform-disables-the-loss-checks.md)
+- [An uncalled hook that ends a submodule's evaluation mode is accepted (open)](bugs/pytorch/lightning-hook-ends-the-evaluation-mode-of-a-submodule.md)
+- [A ranking within each sample is refused if its keys are not sample-major (open)](bugs/pytorch/ranking-of-transposed-keys-is-refused.md)
 
 ### Fixed or refuted
 
@@ -364,6 +369,9 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A corrected target deleted the plan of the rest of its week](bugs/data/corrected-target-deletes-plan.md)
 - [One planned day became the mean of its week](bugs/data/one-planned-day-becomes-weekly-mean.md)
 - [Withdrawn planned rows stayed in a week that an export replaced](bugs/data/withdrawn-plan-stays-in-replaced-week.md)
+- [A cancelled shipment's covariate stayed in its week's mean](bugs/data/cancelled-shipment-stays-in-mean.md)
+- [An append sent three requests for each planned period](bugs/data/planned-periods-multiply-requests.md)
+- [Withdrawn planned rows stayed in later weeks, and in the week of an idle series](bugs/data/withdrawn-plan-stays-without-target.md)
 
 #### Forecaster
 
@@ -647,6 +655,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [After the documented rollback, every night exited 2](bugs/operations/rollback-omits-night-state.md)
 - [With sums, a first night delivered an unchanged URL over a correction](bugs/operations/first-night-delivers-unchanged-url.md)
 - [A restoration refused the separately appended corrections of two series](bugs/operations/restoration-refuses-separate-corrections.md)
+- [A night's replacing export erased the unchanged plan of each week two weeks later](bugs/operations/replacing-export-erases-unchanged-plan.md)
+- [A first target deleted a skipped plan whose rows did not match the stored mean](bugs/operations/skipped-plan-does-not-match-mean.md)
 
 #### Protocol
 
@@ -840,6 +850,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A shard read a whole stream again at the end of its first epoch](bugs/pytorch/stream-is-read-again-at-its-end.md)
 - [`submit --wait` could print a traceback at its exit](bugs/pytorch/exit-restarts-model-process.md)
 - [A frozen backbone returns to training mode](bugs/pytorch/frozen-backbone-returns-to-training-mode.md)
+- [A gradient hook on a sparse embedding exited 2](bugs/pytorch/hook-of-a-sparse-embedding-is-refused.md)
 
 #### Security
 
