@@ -102,6 +102,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 - [The forecaster](design/forecaster.md)
 - [Covariate tables, defaults and declared closures](design/covariate-tables.md)
+- [Keeping the records of planned rows](design/planned-rows-comparison.md)
 - [Future covariates on small tables](design/covariate-effects.md)
 - [Changes of level](design/level-changes.md)
 - [The default schedule and batch of a long job and a large fleet](design/schedule-and-batch.md)
@@ -264,6 +265,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A `torch.func` transform disabled the checks of loss weights (open in part)](bugs/pytorch/function-transform-disables-the-loss-checks.md)
 - [An uncalled hook that ends a submodule's evaluation mode is accepted (open)](bugs/pytorch/lightning-hook-ends-the-evaluation-mode-of-a-submodule.md)
 - [A ranking within each sample is refused if its keys are not sample-major (open)](bugs/pytorch/ranking-of-transposed-keys-is-refused.md)
+- [After an upgrade, an idle series' remaining plan is refused (open)](bugs/data/idle-series-plan-is-refused-after-upgrade.md)
+- [A replacing export erases the elapsed days of a plan that is an earlier table (open)](bugs/operations/export-erases-earlier-plan-table.md)
 
 ### Fixed or refuted
 

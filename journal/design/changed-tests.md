@@ -477,3 +477,10 @@ Each line of the README's known issues has an expected failure, and each expecte
 except that the weekly stop had none at 4197722. All name their exception and are strict, but for the lossy leader's conditional one.
 Four lines of `docs/known-issues.md` have no such test: the times on 480 machines, the 13 s without large packets, the save after 22 s,
 and the overloaded machine.
+
+### After this review
+
+Independent tests of the fixes judged two changes. The [test of etcd's restart](../bugs/storage/etcd-takes-released-reserve.md) replaced an
+expected failure, and is closer to the promise but has no concurrent writer. The four tests of planned rows that 453e415 changed keep their
+assertions for cells without records, and are as strict. The other later changes had no review. They add cases or assertions, remove the
+mark of a fixed bug, or mark as an expected failure a test whose own fix was undone. None of those marked tests existed at 0dd5fb1.

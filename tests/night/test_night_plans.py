@@ -120,3 +120,27 @@ def test_replacing_export_keeps_an_unchanged_plan_of_one_row_a_week(nights, tmp_
         write_days(export / "history.csv", "ab", days, [])
         assert nights.run_night(night, f"--data={export}") == 0, night
     assert count_promotion_days(nights.state / "dataset") == [3.5, 3.5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a later table is restored")
+def test_replacing_export_keeps_the_elapsed_days_of_an_earlier_plan_table(nights, tmp_path):
+    nights.job_file.write_text(WEEKLY_PLANS + '\noverlap = "replace"')
+    prepared = write_days(tmp_path / "history.csv", "ab", range(70), [])
+    assert nights.run_night(1, f"--data={prepared}") == 0
+    plan = write_days(tmp_path / "plan.csv", "ab", [], range(70, 84), [70, 71])
+    for night, days in enumerate([range(70), [*range(70), 72]], 2):
+        history = write_days(tmp_path / "history.csv", "ab", days, [])
+        assert nights.run_night(night, f"--data={plan}", f"--data={history}") == 0, night
+    assert count_promotion_days(nights.state / "dataset") == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The cell has only a mean")
+def test_remaining_plan_of_an_idle_series_is_accepted_after_an_upgrade(nights, tmp_path):
+    nights.job_file.write_text(WEEKLY_PLANS)
+    first = write_days(tmp_path / "first.csv", "ab", range(70), range(70, 84), [72])
+    assert nights.run_night(1, f"--data={first}") == 0
+    convert_to_release_0_4_0(nights.state / "dataset")
+    (export := tmp_path / "export").mkdir()
+    write_days(export / "a.csv", "a", [70, 71], range(72, 84), [72])
+    write_days(export / "b.csv", "b", [], range(72, 84), [72])
+    assert nights.run_night(2, f"--data={export}") == 0
