@@ -970,6 +970,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`stop` failed if both followers had no free inode](bugs/storage/stop-hangs-without-free-inodes.md)
 - [The trial export of a PyTorch job filled the coordinators' disks](bugs/storage/trial-export-fills-the-disk.md)
 - [After a restore of a run's `replicas/`, `status` and `export` returned an earlier version](bugs/storage/offline-read-ignores-restored-replicas.md)
+- [The manual said that a full replica still votes, also after a reboot](bugs/storage/rebooted-full-replica-does-not-vote.md)
 
 #### Tests
 

@@ -208,6 +208,16 @@ def test_normalized_weights_with_vmap_are_refused(tmp_path):
         prepare_loss(tmp_path, statements, "padded")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recorded pass is skipped")
+def test_normalized_weights_after_a_reduction_within_vmap_are_refused(tmp_path):
+    statements = """
+errors = torch.vmap(lambda output, target: (output - target).square().sum(-1))(x, y)
+loss = (n * errors.detach().softmax(0) * errors).mean()
+"""
+    with pytest.raises(InputError, match="do not add up"):
+        prepare_loss(tmp_path, statements, "padded")
+
+
 @pytest.mark.xfail(strict=True, raises=InputError, reason="the keys are not sample-major")
 def test_ranking_within_each_sample_may_have_transposed_keys(tmp_path):
     statements = """
