@@ -5,4 +5,4 @@ resources: [coordinators.yaml, operator.yaml, workers.yaml]
 images:
   - name: gradcode
     newName: registry.example.com/gradcode
-    newTag: "0.4.1"
+    newTag: "0.5.0"

@@ -3,7 +3,7 @@
 import hashlib
 from pathlib import Path
 
-RELEASE_NUMBER = "0.4.1"
+RELEASE_NUMBER = "0.5.0"
 SOURCE_SUFFIXES = (".py", ".c", ".cu", ".h")
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from gradcode.errors import InputError
 
-JOB_REVISION = 6
+JOB_REVISION = 7
 
 
 class JobRules(Struct, frozen=True, kw_only=True):
@@ -85,6 +85,9 @@ class JobRules(Struct, frozen=True, kw_only=True):
 
 
 _RULES = {JOB_REVISION: JobRules()}
+_RULES[6] = replace(  # Release 0.4.1.
+    _RULES[7],
+)
 _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],
     splits_streams=True,
