@@ -84,9 +84,9 @@ def lose_owner_reports():
 
     def find_parent_with_owners(pipeline):
         parent = find_parent(pipeline)
-        if parent and parent.version + 1 == LOSSY_VERSIONS.start:
+        if not isinstance(parent, str) and parent.version + 1 == LOSSY_VERSIONS.start:
             now = pipeline._environment.get_time()
-            return parent if len(pipeline.planner.select_owners(parent, now)) == 3 else None
+            return parent if len(pipeline.planner.select_owners(parent, now)) == 3 else "owners"
         return parent
 
     def send_report_unless_lost(core, step):

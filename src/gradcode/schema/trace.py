@@ -1,12 +1,20 @@
 """The spans that nodes report. The bounds in the types are checked when a reply is decoded."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 MAX_DETAIL_LENGTH = 80
 Time = Annotated[float, Meta(ge=-1e12, le=1e12)]  # Monotonic seconds.
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]
+# The detail of a `wait` span: the first of these that the plan of version N + 1 still lacks.
+PlanCondition = Literal[
+    "owners",  # The owners' digests of N.
+    "parent_verification",  # Of N, if an earlier attempt at N + 1 was discarded.
+    "verification",  # Of N - 1.
+    "save",  # Of N - 2.
+    "workers",  # Enough of them to form the groups.
+]
 
 
 class ReportedSpan(Struct, frozen=True, array_like=True, gc=False):
