@@ -14,11 +14,9 @@ the ranks on ports of its own choice, at the address of the host name or of $GLO
 import argparse
 import gc
 import json
-import math
 import resource
 import tempfile
-import threading
-from datetime import timedelta
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -38,22 +36,31 @@ from .workload import Workload, prepare_job
 
 
 class StopSignal:
-    """Lets rank 0 choose the last version without a collective call in every step."""
+    """Lets rank 0 choose the last version without a collective call or a wait in every step.
+
+    Each rank reads the store during a step, and uses the result after it. A rank that has ended
+    step N + 1 knows that rank 0 has begun it, so a request after step N stops all after N + 2.
+    """
 
     def __init__(self, store: dist.Store) -> None:
-        self.last_version = math.inf
-        self._store = store
-        threading.Thread(target=self._wait_for_version, args=[store.clone()], daemon=True).start()
+        self._store, self._executor = store.clone(), ThreadPoolExecutor(1)
+        self._is_requested = False
+        self._start_read()
 
-    def _wait_for_version(self, store: dist.Store) -> None:
-        store.wait(["last_version"], timedelta(days=1))
-        self.last_version = int(store.get("last_version"))
+    def _start_read(self) -> None:
+        self._last_version = self._executor.submit(self._store.add, "last_version", 0)
+
+    def is_last_version(self, version: int) -> bool:
+        """Call between steps."""
+        if 0 < self._last_version.result() <= version:
+            return True
+        self._start_read()
+        return False
 
     def request_stop(self, version: int) -> None:
-        """Stop two steps after version: no rank is more than one step ahead of this one."""
-        if self.last_version == math.inf:
-            self.last_version = version + 2
-            self._store.set("last_version", str(self.last_version))
+        if not self._is_requested:
+            self._is_requested = True
+            self._store.add("last_version", version + 2)  # Unlike set, add waits for the reply.
 
 
 def run_variant(
@@ -75,7 +82,7 @@ def run_variant(
     else:
         system = DdpSystem(options, variant, workload, straggler, store)
     stop_signal = StopSignal(store)
-    while system.version < stop_signal.last_version:
+    while not stop_signal.is_last_version(system.version):
         loss = system.run_step()
         if log and system.version:
             log.append_step(system.version, loss)

@@ -12,6 +12,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from polling import wait_until
 
 from gradcode.nodes.ports import reserve_ports
 
@@ -167,9 +168,14 @@ def run_ranks(arguments, sites):
             )
             processes.append(stack.enter_context(process))
             stack.callback(process.kill)
-        outputs = [process.communicate()[0] for process in processes]
-        assert [process.returncode for process in processes] == [0] * len(sites)
-    return outputs[0].decode()
+
+        def have_all_exited():
+            statuses = [process.poll() for process in processes]
+            assert not any(statuses), f"the ranks' exit statuses are {statuses}"
+            return None not in statuses
+
+        wait_until(have_all_exited, timeout=240)  # The output is shorter than a pipe's buffer.
+        return processes[0].stdout.read().decode()
 
 
 @pytest.mark.long
@@ -196,6 +202,13 @@ def test_variants_of_one_invocation_each_follow_the_reference(spec_path, workloa
     for result in results:
         if "autocast" not in result["system"] or "skipped" not in result:
             assert result["last_loss"] == pytest.approx(expected, rel=tolerances[result["system"]])
+
+
+@pytest.mark.long
+def test_ranks_stop_at_one_version_if_one_reads_the_stop_signal_late(spec_path):
+    arguments = ["-m", "tests.benchmarks.run_delayed_trainer", f"--spec={spec_path}"]
+    output = run_ranks([*arguments, "--duration=0", "--system", "ddp"], "aaa")
+    assert json.loads(output)["saved_version"] == 6
 
 
 def test_autocast_peers_are_skipped_without_bfloat16(import_benchmark, monkeypatch, capsys):
