@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from gradcode.schema.job import JobSpec
 from gradcode.schema.position import SignedPosition
 from gradcode.schema.revocations import RevocationRecord
-from gradcode.schema.trace import Time
+from gradcode.schema.trace import ProcessUsage, Time
 
 PROTOCOL_VERSION = 3
 LEADER = ""  # As a destination: the leader, which is also an owner and the relay of last resort.
@@ -157,6 +157,7 @@ class SpanReply(Message, frozen=True):
 
     request_id: int
     time: Time  # The sender's monotonic clock.
+    usage: ProcessUsage | None = None  # Unless the request is for a summary.
 
 
 # Downloads. Every payload is identified by its digest, so its source needs no trust.

@@ -16,9 +16,10 @@ from gradcode.monitoring.trace import (
     decode_spans,
     select_spans,
 )
+from gradcode.monitoring.usage import measure_usage
 from gradcode.pki.credentials import Identity
 from gradcode.protocol.messages import SpanReply, SpanRequest
-from gradcode.schema.trace import ClusterTrace, ProcessTrace
+from gradcode.schema.trace import ClusterTrace, ProcessTrace, ProcessUsage
 from gradcode.transport.connection import Connection
 
 REPLY_TIMEOUT_SECONDS = 3.0
@@ -34,6 +35,7 @@ class PendingRequest:
     is_summary: bool
     sent_at: dict[Connection, float] = field(default_factory=dict)  # Of the unanswered ones.
     payloads: dict[Connection, bytes] = field(default_factory=dict)
+    usages: dict[Connection, ProcessUsage | None] = field(default_factory=dict)
     has_reply: asyncio.Event = field(default_factory=asyncio.Event)
 
     def get_max_span_count(self, connection: Connection) -> int:
@@ -65,6 +67,7 @@ class SpanCollector:
         offset.add_round_trip(sent_at, reply.time, time.monotonic())
         if len(payload) <= pending.get_max_span_count(connection) * MAX_ENCODED_SPAN_SIZE:
             pending.payloads[connection] = bytes(payload)
+            pending.usages[connection] = reply.usage
         pending.has_reply.set()
 
     def list_silent_names(self) -> list[str]:
@@ -82,9 +85,10 @@ class SpanCollector:
     async def collect_spans(self, start: float, is_summary: bool) -> ClusterTrace:
         """Return the spans that ended after start, a time on this machine's monotonic clock."""
         own_spans = select_spans(list_spans(), start, is_summary)
+        own_usage = None if is_summary else measure_usage(time.monotonic())
         connections, pending = await self._request_spans(start, is_summary, REPLY_TIMEOUT_SECONDS)
         own, now = self._identity, time.monotonic()
-        processes = [ProcessTrace(own.name, own.role, own.site, own_spans)]
+        processes = [ProcessTrace(own.name, own.role, own.site, own_spans, usage=own_usage)]
         missing_names = []
         for index, connection in enumerate(connections):
             peer, spans = connection.peer, None
@@ -95,7 +99,8 @@ class SpanCollector:
             if spans is None:
                 missing_names.append(peer.name)
             else:
-                processes.append(ProcessTrace(peer.name, peer.role, peer.site, spans, error))
+                usage = pending.usages[connection]
+                processes.append(ProcessTrace(peer.name, peer.role, peer.site, spans, error, usage))
             if index % BATCH_SIZE == 0:
                 await asyncio.sleep(0)
         return ClusterTrace(start, time.time() - time.monotonic() + start, processes, missing_names)
