@@ -1,4 +1,4 @@
-"""Prints a run's intervals, its typical step and the machines' load, on about one screen."""
+"""Prints a run's slow versions, its events and the machines' load files, below its table."""
 
 import json
 from collections import Counter, defaultdict
@@ -6,14 +6,15 @@ from itertools import pairwise
 
 import numpy as np
 
-QUANTILES = (0.1, 0.5, 0.9, 1)
 OUTLIER_FACTOR, MAX_LINE_COUNT = 1.5, 12
 WINDOW_SECONDS = 10
 
 
-def print_intervals(records, warmup_count):
+def print_intervals(records, versions):
     intervals = {b.version: b.metrics.saved_at - a.metrics.saved_at for a, b in pairwise(records)}
-    timed = records[warmup_count:]
+    timed = [record for record in records[1:] if record.version in versions]
+    if not timed:
+        return
     seconds = [intervals[record.version] for record in timed]
     median, p99 = np.quantile(seconds, (0.5, 0.99))
     print(
@@ -40,26 +41,6 @@ def print_intervals(records, warmup_count):
     windows = np.bincount([int((r.metrics.saved_at - start) / WINDOW_SECONDS) for r in records])
     print(f"versions in each {WINDOW_SECONDS} s from {start:.0f}:", *windows)
     print("digests:", *(f"{r.version}={r.model_digest[:8]}" for r in records[19::20][:8]))
-
-
-def print_timeline(trace):
-    """For each phase: quantiles over the nodes of its end after the plan, as medians over steps."""
-    spans = [(process, span) for process in trace.processes for span in process.spans]
-    plans = {s.version: s.start for p, s in spans if p.role == "coordinator" and s.phase == "step"}
-    ends, durations = defaultdict(lambda: defaultdict(list)), defaultdict(list)
-    for process, span in spans:
-        if span.version in plans:
-            key = (process.name if process.role == "coordinator" else "fleet", span.phase)
-            ends[key][span.version].append(span.end - plans[span.version])
-            durations[key].append(span.busy_seconds)
-    rows = {
-        key: np.median([np.quantile(times, QUANTILES) for times in by_version.values()], axis=0)
-        for key, by_version in ends.items()
-    }
-    print(f"ends of phases in {len(plans)} steps, at the quantiles {QUANTILES}; median duration")
-    for (name, phase), row in sorted(rows.items(), key=lambda item: item[1][1]):
-        times = " ".join(f"{seconds:6.3f}" for seconds in (row if name == "fleet" else row[-1:]))
-        print(f"  {name:14}{phase:10}{times:>28} {np.median(durations[name, phase]):7.3f}")
 
 
 def print_events(status):

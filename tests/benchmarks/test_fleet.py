@@ -1,5 +1,6 @@
 """The scripts for separate machines work on loopback addresses."""
 
+import re
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -22,6 +23,20 @@ def kill_tree(process):
     process.wait()
 
 
+def check_table(output):
+    ratio = re.search(r"([0-9.]+) times its limit", output)
+    assert ratio and float(ratio[1]) > 1 and "on 8 workers" in output, output
+    assert re.search(r"The owners' digests of the last step \| \d+ of", output), output
+    assert re.search(r"coordinator-0, core-seconds by thread pool:.*MainThread", output), output
+
+
+@pytest.mark.long
+def test_a_local_run_is_reported(tmp_path):
+    settings = ("--set=model.parameters=200000", "--set=training.batch_size=64")
+    options = ("--workers=8", "--warmup=5", "--last-version=40")
+    check_table(run_fleet("train", tmp_path / "run", *options, *settings))
+
+
 @pytest.mark.long
 def test_a_job_is_run_and_reported(tmp_path):
     names = [*(f"coordinator-{i}" for i in range(3)), *(f"worker-{i}" for i in range(8))]
@@ -40,6 +55,10 @@ def test_a_job_is_run_and_reported(tmp_path):
             node = psutil.Popen([*FLEET, "node", fleet, credentials, *options], cwd=ROOT)
             stack.callback(kill_tree, node)
         settings = ("--set=model.parameters=200000", "--set=training.batch_size=64")
-        output = run_fleet("job", credentials, "--workers=8", "--steps=30", "--warmup=5", *settings)
-    assert "25 intervals" in output and "fleet         compute" in output, output
+        options = ("--warmup=5", "--last-version=30", f"--output={tmp_path / 'run'}")
+        output = run_fleet("job", credentials, "--workers=8", "--steps=5000", *options, *settings)
+    check_table(output)
+    first, last = re.search(r"mean of versions (\d+) to (\d+)", output).groups()
+    stored = run_fleet("table", tmp_path / "run", f"--versions={first}:{last}")
+    assert stored.splitlines()[0] in output and "The next plan waited for" in stored
     assert "median of 8 workers" in run_fleet("load", *tmp_path.glob("*.load"))

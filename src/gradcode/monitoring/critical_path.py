@@ -13,12 +13,14 @@ from typing import NamedTuple
 
 from gradcode.monitoring.intervals import Interval, measure_intervals, subtract_intervals
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX
-from gradcode.schema.profile import PathSegment
+from gradcode.schema.profile import PathSegment, PlanWait
 from gradcode.schema.trace import ProcessTrace, ReportedSpan
 
 # The data of a step passes through these phases in order. Where they overlap, the earliest counts.
 FLEET_PATH = ("download", "compute", "upload", "receive", "add")
 COORDINATOR_PATH = ("collect", "optimize")
+# The phase that gets the time of a `wait` span which no other span explains.
+WAIT_PHASES = {"parent_verification": "verify", "verification": "verify", "save": "save"}
 MIN_MACHINE_COUNT = 3
 TAIL_FRACTION = 0.1  # A site has finished a phase once all but these machines have, at least one.
 # A background phase has blocked the step if the step continues this soon after the phase's end.
@@ -118,8 +120,22 @@ def find_critical_path(
         attribution.assign_extent("audit", extent)
     for phase in ("recompute", "verify", "replicate"):
         attribution.assign_blocked_times(phase, spans)
+    for _, span in spans:
+        if span.phase == "wait" and span.detail in WAIT_PHASES:
+            attribution.assign_times(WAIT_PHASES[span.detail], "", [(span.start, span.end)])
     attribution.assign_times("other", "", [(step.start, step.end)])
     return attribution.segments, [*_find_late_machines(awaited, extents), *late_relays]
+
+
+def list_plan_waits(step: ReportedSpan, leader: ProcessTrace) -> list[PlanWait]:
+    """Return the waits from the plan of step to the next one. The last has released that plan."""
+    spans = [
+        s
+        for s in leader.spans
+        if s.phase == "wait" and step.start < (s.start + s.end) / 2 < step.end
+    ]
+    last = max(spans, key=lambda span: span.end, default=None)
+    return [PlanWait(span.detail, int(span is last), span.busy_seconds) for span in spans]
 
 
 def _select_awaited(

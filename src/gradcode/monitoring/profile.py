@@ -1,14 +1,14 @@
 """Builds, adds and describes the profiles of sampled steps. Pure functions."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from gradcode.common.formatting import format_duration, format_names
 from gradcode.common.spans import Span
-from gradcode.monitoring.critical_path import find_critical_path, group_machines
+from gradcode.monitoring.critical_path import find_critical_path, group_machines, list_plan_waits
 from gradcode.monitoring.slowdowns import find_slow_coordinators, find_slow_sites
-from gradcode.schema.profile import PathSegment, Slowdown, StepProfile
+from gradcode.schema.profile import PathSegment, PlanWait, Slowdown, StepProfile
 from gradcode.schema.trace import ClusterTrace, ReportedSpan
 
 PHASE_DESCRIPTIONS = {
@@ -26,6 +26,13 @@ PHASE_DESCRIPTIONS = {
     "replicate": "replicating the payload",
     "save": "saving versions",
     "other": "time outside all spans",
+}
+WAIT_DESCRIPTIONS = {
+    "owners": "the owners' digests of the last step",
+    "parent_verification": "the verification of the last step, after a discarded attempt",
+    "verification": "the verification of the step before last",
+    "save": "the save of an earlier version",
+    "workers": "enough workers",
 }
 MAX_ITEM_COUNT = 128  # Of each list in a profile. The items with the least time are dropped.
 HOLDER_FRACTION = 2 / 3  # Of a phase's time, for a site or a coordinator to be named with it.
@@ -54,8 +61,12 @@ def compute_profile(trace: ClusterTrace, steps: Sequence[ReportedSpan]) -> StepP
     """trace is a summary that covers steps, and starts with the leader."""
     coordinators = [process for process in trace.processes if process.role == "coordinator"]
     machines = group_machines(trace.processes)
-    paths = [find_critical_path(step, coordinators, machines) for step in steps]
-    profile = add_profiles(StepProfile(1, tuple(path), tuple(late)) for path, late in paths)
+    profiles = []
+    for step in steps:
+        path, late = find_critical_path(step, coordinators, machines)
+        waits = list_plan_waits(step, coordinators[0])
+        profiles.append(StepProfile(1, tuple(path), tuple(late), waits=tuple(waits)))
+    profile = add_profiles(profiles)
     if not (seconds := profile.total_seconds):
         return profile
     save_seconds = sum(item.seconds for item in profile.segments if item.phase == "save")
@@ -74,7 +85,17 @@ def add_profiles(profiles: Iterable[StepProfile]) -> StepProfile:
         _add_segments(item for profile in profiles for item in profile.late_machines),
         _add_slowdowns(item for profile in profiles for item in profile.slowdowns),
         max((profile.last_version for profile in profiles), default=0),
+        _add_waits(item for profile in profiles for item in profile.waits),
     )
+
+
+def _add_waits(waits: Iterable[PlanWait]) -> tuple[PlanWait, ...]:
+    counts: Counter[str] = Counter()
+    seconds: defaultdict[str, float] = defaultdict(float)
+    for wait in waits:
+        counts[wait.condition] += wait.release_count
+        seconds[wait.condition] += wait.seconds
+    return tuple(PlanWait(name, count, seconds[name]) for name, count in counts.most_common())
 
 
 def _add_segments(segments: Iterable[PathSegment]) -> tuple[PathSegment, ...]:
@@ -156,7 +177,7 @@ def describe_slowdown(item: Slowdown) -> str:
 
 
 def describe_bottlenecks(profile: StepProfile) -> list[str]:
-    """Return the longest phase, then each site, coordinator and machine that is slow."""
+    """Return the longest phase, the plans' wait, and each slow site, coordinator and machine."""
     if not (shares := list_phase_shares(profile)):
         return []
     longest = max(shares, key=lambda share: share.seconds)
@@ -164,6 +185,12 @@ def describe_bottlenecks(profile: StepProfile) -> list[str]:
     step = format_duration(profile.total_seconds / profile.step_count)
     lines = [
         f"The longest phase is {longest.description}{location}: {longest.fraction:.0%} of {step}"
+    ]
+    lines += [
+        f"{wait.release_count / profile.step_count:.0%} of the plans waited last for "
+        f"{WAIT_DESCRIPTIONS.get(wait.condition, wait.condition)}: "
+        f"{format_duration(wait.seconds / profile.step_count)} of the mean step"
+        for wait in profile.waits[:1]
     ]
     lines += [
         f"{describe_slowdown(item)} ({item.step_count / profile.step_count:.0%} of the steps)"

@@ -47,6 +47,7 @@ def measure_usage(now: float) -> ProcessUsage:
 def _measure_thread_groups(process: psutil.Process) -> dict[str, float]:
     """A pool names its threads PREFIX_0, PREFIX_1 and so on. Its group is PREFIX."""
     names = {thread.native_id: thread.name for thread in threading.enumerate()}
+    names[process.pid] = threading.main_thread().name  # A fork leaves its native_id outdated.
     seconds: defaultdict[str, float] = defaultdict(float)
     for thread in process.threads():
         group = names.get(thread.id, "native").rstrip("0123456789_-")[:MAX_DETAIL_LENGTH]

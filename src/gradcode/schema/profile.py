@@ -22,6 +22,12 @@ class Slowdown(Struct, frozen=True, array_like=True):
     peer_seconds: float  # Likewise, at the other sites or coordinators.
 
 
+class PlanWait(Struct, frozen=True, array_like=True):
+    condition: str  # A PlanCondition.
+    release_count: int  # The plans that waited for it last.
+    seconds: float  # In which the earlier conditions held.
+
+
 class StepProfile(Struct, frozen=True):
     step_count: int = 0  # The sampled steps.
     segments: tuple[PathSegment, ...] = ()  # The critical paths. They add up to the steps' time.
@@ -29,6 +35,7 @@ class StepProfile(Struct, frozen=True):
     late_machines: tuple[PathSegment, ...] = ()
     slowdowns: tuple[Slowdown, ...] = ()
     last_version: int = 0
+    waits: tuple[PlanWait, ...] = ()  # The condition that has released most plans is first.
 
     @property
     def total_seconds(self) -> float:
