@@ -7,13 +7,16 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ### The real job
 
-[fleet-runs.md](design/fleet-runs.md) has the evidence and the fixes to try.
+[time-tables.md](design/time-tables.md) has the evidence, and [fleet-runs.md](design/fleet-runs.md) the earlier runs.
 
-- 480 machines take 2.9 s a step (goal 1.5), and the coordinators are the limit. Ten colluders cost 23 s (goal: one
-  step), and a handover an interval of 10 s (goal 6).
-- A worker with its relay peaks at about 4 GB (goal 3), and a coordinator at 10 to 15 GB (goal 6.5).
+- 480 Zen 4 machines take 4.76 s a step, 2.9 times their limit (goal 1.5 times), so a night takes 6.6 hours. Each plan waits for the
+  verification of the step before last, and the workers' cores are idle for 48% of the time.
+- The preemption of 144 workers costs 77 s, and ten colluders 23 s (goal: one step). The leader's death gives an interval of 11 s, and a
+  handover one of 10 to 17 s (goal 6).
+- A worker with its relay peaks at 3.9 to 4.4 GB (goal 3), and a coordinator at 12 GB (goal 6.5).
+- The stores send 2.1 TB a night, where one machine's measurement predicts 0.6.
 - The passes of the model do not overlap the download.
-- With 4M parameters, 480 four-core machines take a median of 0.67 s a step (goal 0.25). Churn and slow links have run
+- With 4M parameters, 480 four-core machines take a median of 0.67 s a step (goal 0.25), and 960 workers on them 1.0 s. Slow links have run
   only on 48 one-core machines.
 - A leader with a slow disk hands over after 11 s (goal 10).
 - `gradcode plan` is fitted to three runs, one of them at 480 workers, and no other has checked it. Small
@@ -23,7 +26,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ### GPUs
 
-- The forecaster's [CUDA backend](design/gpu-backend.md) has not run on a GPU, so no command selects it. PyTorch
+- The forecaster's [CUDA backend](design/gpu-backend.md) gives the CPU's bits on one H200, but no command selects it. PyTorch
   models have no GPU support. `design/gpu-patches/` has the unmerged options for both, written against commit d36923e.
 
 ### Faults
@@ -198,6 +201,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Tuning the peers](design/peer-tuning.md)
 - [A peer that reduces over many flows](design/multi-flow-peer.md)
 - [The published figures of commit 17e14fc](design/figures-17e14fc.md)
+- [Where the time goes](design/time-tables.md)
 - [Runs on separate machines](design/fleet-runs.md)
 - [The published figures of the mixed precision](design/figures-mixed-precision.md)
 
