@@ -30,3 +30,10 @@ def test_the_shares_become_equal_again_once_an_owner_recovers():
     assert shares.list_owners(OWNERS, MIN_SLICE_COUNT - 1)[:6] == [*OWNERS, *OWNERS]
     run_steps(shares, dict.fromkeys(OWNERS, 0.01), 20)
     assert Counter(shares.list_owners(OWNERS, 90)) == dict.fromkeys(OWNERS, 30)
+
+
+def test_an_owner_that_has_missed_a_step_returns_with_its_share():
+    shares = OwnerShares()
+    run_steps(shares, {"leader": 0.01, "east": 1, "west": 0.01}, 12)
+    shares.record_step({"leader": 1, "west": 1}, tolerance_seconds=0.05)
+    assert Counter(shares.list_owners(OWNERS, 90)) == {"leader": 40, "east": 10, "west": 40}

@@ -60,8 +60,9 @@ class CoordinatorProcess(Process):
         self.audit_thread_count = simulation.schedule.audit_thread_count
         self._storage = simulation.storage
         self._checkpoint = self._storage.checkpoints[-1]
-        self._adopts_until: float | None = None
-        self.owner = OwnerCore(self, simulation.job.numerics, self.name, lambda: self._checkpoint)
+        self.owner = OwnerCore(
+            self, simulation.job.numerics, self.name, lambda: self._checkpoint, is_follower=True
+        )
         for name in COORDINATOR_NAMES:
             if name != self.name:
                 self.call_later(0, partial(self.add_link, name))
@@ -239,15 +240,13 @@ class CoordinatorProcess(Process):
 
     def _adopt_version(self, may_wait: bool) -> None:
         """Continue from this coordinator's own candidate if it has one, as the standby does."""
-        saved, now = self._storage.checkpoints[self._checkpoint.state.version + 1], self.clock.now
+        saved = self._storage.checkpoints[self._checkpoint.state.version + 1]
+        self.owner.keep_saved_parents()
         step = self.owner.find_verified(saved.state.version)
-        self._adopts_until = self._adopts_until or now + standby.ADOPTION_TIMEOUT_SECONDS
         if step and step.candidate and step.candidate.weights_id == saved.weights_id:
             ratios = np.frombuffer(step.verified.ratios, np.float32)
             state, previous_ratios = step.candidate.state, self._checkpoint.ratios
             saved = Checkpoint(state, saved.weights_id, ratios, previous_ratios)
-        elif step and not step.candidate and may_wait and now < self._adopts_until:
-            is_nearly_built = len(step.list_held_slices()) >= len(step.segments) // 2
-            if is_nearly_built:
-                return
-        self._checkpoint, self._adopts_until = saved, None
+        elif step and not step.candidate and may_wait and step.is_being_built:
+            return
+        self._checkpoint = saved

@@ -145,3 +145,16 @@ async def test_local_blob_that_no_entry_names_is_deleted(cluster, monkeypatch):
         digest = await cluster[index].write_local_blob(b"refused", STREAM)
     await cluster.append(leadership, 4)
     await wait_until(lambda: not any(cluster.get_blob_path(i, digest).exists() for i in ALL))
+
+
+async def test_local_blob_of_a_distant_entry_outlives_the_earlier_entries(cluster, monkeypatch):
+    monkeypatch.setattr(service, "STAGING_ENTRY_COUNT", 1)
+    leadership = await cluster.bootstrap(0)
+    entry_index = len(cluster.saved) + 6
+    cluster[1].set_pending_entries(STREAM, [entry_index])
+    digest = await cluster[1].write_local_blob(b"future", STREAM)
+    await cluster.append(leadership, 5)
+    await cluster[1].wait_for_entry(STREAM, entry_index - 1)
+    assert cluster.get_blob_path(1, digest).exists()
+    await cluster.append(leadership, 2)
+    await wait_until(lambda: not cluster.get_blob_path(1, digest).exists())

@@ -52,7 +52,7 @@ class OwnerEnvironment(Environment, Protocol):
     def stage_payload(self, buffers: Sequence[memoryview], is_shared: bool) -> None:
         """Start to make buffers durable, which save_version may receive.
 
-        is_shared says that the other coordinators stage the same buffers, so none need be sent.
+        With is_shared, they are one blob that the other coordinators stage too, so it is not sent.
         """
 
 

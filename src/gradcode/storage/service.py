@@ -271,7 +271,10 @@ class StorageService:
 
     async def write_local_blob(self, data: BlobData, stream: str) -> str:
         digest = await hash_blob(buffers := list_buffers(data))
-        last_index = get_index(self.store.database.heads.get(stream)) + STAGING_ENTRY_COUNT
+        # A log that is behind must not expire the blobs of the entries that it has yet to copy.
+        indexes = [index for name, index in self.store.pending_entries if name == stream]
+        head_index = get_index(self.store.database.heads.get(stream))
+        last_index = max([head_index, *indexes]) + STAGING_ENTRY_COUNT
         await self.store.write_local_blob(digest, buffers, Expiry(stream, last_index))
         return digest
 

@@ -122,8 +122,8 @@ class LeadershipEnvironment(NodeEnvironment):
     def stage_payload(self, buffers: Sequence[memoryview], is_shared: bool) -> None:
         """Calling this is optional.
 
-        buffers is Candidate.list_total_buffers(), or the list from Candidate.encode_payload that
-        save_version will get. Passing each as soon as it exists leaves only the commit to the save.
+        buffers is a run of Candidate.list_total_buffers(), or the list that save_version will
+        get. Passing each as soon as it exists leaves only the commit to the save.
         """
         self._stager.stage_early(buffers, is_shared)
 

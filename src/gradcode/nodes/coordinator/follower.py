@@ -7,7 +7,6 @@ from functools import partial
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_thread_count
 from gradcode.nodes.coordinator.sessions import Session, Sessions
-from gradcode.nodes.coordinator.staging import split_blobs
 from gradcode.nodes.coordinator.standby import LoadedJob, Standby
 from gradcode.nodes.links import CoordinatorLinks
 from gradcode.nodes.runtime import Network, NodeEnvironment
@@ -35,9 +34,8 @@ class FollowerEnvironment(NodeEnvironment):
         self._set_pending_entries(step.plan.context.version for step in steps)
 
     def stage_payload(self, buffers: Sequence[memoryview], is_shared: bool) -> None:
-        for blob in split_blobs(buffers):
-            self._writes.add(task := asyncio.create_task(self._write_blob(blob)))
-            task.add_done_callback(self._finish_write)
+        self._writes.add(task := asyncio.create_task(self._write_blob(list(buffers))))
+        task.add_done_callback(self._finish_write)
 
     def _finish_write(self, task: asyncio.Task[str]) -> None:
         self._writes.remove(task)
@@ -69,7 +67,10 @@ class Follower(Network):
             await asyncio.sleep(IDLE_TICK_SECONDS)
 
     def find_verified(self, version: int) -> OwnedStep | None:
-        return self._core.find_verified(version) if self._core else None
+        if not (self._core and self._environment) or self._environment.failure.done():
+            return None
+        self._environment.run_event(self._core.keep_saved_parents)  # Its parent may be new.
+        return self._core.find_verified(version)
 
     def handle_leader_frame(self, name: str, message: Message, payload: Buffer) -> None:
         if isinstance(message, OwnerOrder):
@@ -115,7 +116,7 @@ class Follower(Network):
         name, numerics = self._credentials.identity.name, job.resources.numerics
         job_id = numerics.spec.job_id
         environment = FollowerEnvironment(self._credentials, self, self._replica, job_id)
-        core = OwnerCore(environment, numerics, name, lambda: job.checkpoint)
+        core = OwnerCore(environment, numerics, name, lambda: job.checkpoint, is_follower=True)
         self._core, self._environment = core, environment
         try:
             while self._standby.find_followed_job() is job:

@@ -48,8 +48,8 @@ class PayloadStager:
         """Start to replicate a payload, or consecutive buffers of one."""
         # Less than one blob waits for the payload's header, and then shares a file with it.
         size = sum(buffer.nbytes for buffer in buffers)
-        if is_shared:  # The followers write the same blobs.
-            list(self._start_blobs(buffers, is_shared))
+        if is_shared:  # The followers write the same blob.
+            self._start_blob(list(buffers), is_shared)
         elif size >= BLOB_SIZE or (size and starts_container(b"payload", buffers[0])):
             self.stage_buffers(buffers)
 
@@ -69,10 +69,10 @@ class PayloadStager:
                 index += 1
         return [*digests, *self._start_blobs(buffers[unstaged_start:])]
 
-    def _start_blobs(
-        self, buffers: Sequence[memoryview], is_shared: bool = False
-    ) -> Iterator[asyncio.Future[str]]:
-        for run in split_blobs(buffers):
-            digest = self._start_staging(run, is_shared)
-            self._staged[id(run[0])] = StagedBlob([weakref.ref(buffer) for buffer in run], digest)
-            yield digest
+    def _start_blobs(self, buffers: Sequence[memoryview]) -> list[asyncio.Future[str]]:
+        return [self._start_blob(run, is_shared=False) for run in split_blobs(buffers)]
+
+    def _start_blob(self, buffers: list[memoryview], is_shared: bool) -> asyncio.Future[str]:
+        digest = self._start_staging(buffers, is_shared)
+        self._staged[id(buffers[0])] = StagedBlob(list(map(weakref.ref, buffers)), digest)
+        return digest

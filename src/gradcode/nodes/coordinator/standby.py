@@ -63,7 +63,7 @@ MAX_INCREMENTAL_VERSIONS = 8  # A larger gap may be shorter to close from a snap
 MIN_VALIDATION_INTERVAL_SECONDS = 5.0
 VALIDATION_DUTY_CYCLE = 0.1
 MAX_STANDBY_LAG_SECONDS = 5.0
-ADOPTION_TIMEOUT_SECONDS, ADOPTION_POLL_SECONDS = 2.0, 0.01
+ADOPTION_POLL_SECONDS = 0.01
 
 
 @dataclass
@@ -280,8 +280,10 @@ class Standby:
         return job if job and job.current_at > -math.inf else None
 
     async def _adopt_candidate(self, parent: Checkpoint, entry: Entry) -> Checkpoint | None:
-        """Return the version of entry if this coordinator has built it as an owner."""
-        deadline = time.monotonic() + ADOPTION_TIMEOUT_SECONDS * self.is_following
+        """Return the version of entry if this coordinator has built it as an owner.
+
+        The payload is stored by now, so this waits for the optimizer but never for the network.
+        """
         while (step := self.find_verified(entry.index)) and step.verified:
             if candidate := step.candidate:
                 ratios = np.frombuffer(step.verified.ratios, np.float32)
@@ -290,10 +292,7 @@ class Standby:
                 )
                 is_saved = decode_entry(entry, VersionRecord).weights_id == candidate.weights_id
                 return checkpoint if is_saved else None
-            if (
-                time.monotonic() >= deadline
-                or len(step.list_held_slices()) < len(step.segments) // 2
-            ):
+            if not (self.is_following and step.is_being_built):
                 break
             await asyncio.sleep(ADOPTION_POLL_SECONDS)
         return None
@@ -397,7 +396,6 @@ class Standby:
         version, interval = job.checkpoint.state.version, storage.snapshot_interval
         is_due = version // interval > job.snapshot_version // interval
         if version > job.snapshot_version and (is_due or record.state != "running"):
-            # The state is freed as soon as it is in the page cache, long before it is on the disk.
             buffers = stream_checkpoint(job.resources.numerics, job.checkpoint)
             await self._replica.write_snapshot(
                 job_id,

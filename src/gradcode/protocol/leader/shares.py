@@ -25,7 +25,8 @@ class OwnerShares:
             weight = self.weights.get(owner, 1.0)
             weights[owner] = min(weight * RECOVERY_FACTOR, 1) if is_level else weight * ratio**GAIN
         largest = max(weights.values())
-        self.weights = {name: max(weight / largest, MIN_WEIGHT) for name, weight in weights.items()}
+        # An owner that is absent from seconds returns with the share that it had.
+        self.weights |= {name: max(value / largest, MIN_WEIGHT) for name, value in weights.items()}
 
     def list_owners(self, owners: Sequence[str], count: int) -> list[str]:
         """Return count of owners, interleaved in proportion to their weights."""

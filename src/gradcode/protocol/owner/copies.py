@@ -26,6 +26,10 @@ class Download:
     is_requested_from_owner: bool = False
 
 
+def _rank_download(item: Download) -> tuple[bool, int]:
+    return item.requested_at is None, item.offer.slice_index
+
+
 def create_duration_median() -> RollingMedian:
     return RollingMedian(DURATION_SAMPLE_COUNT, INITIAL_COPY_SECONDS)
 
@@ -63,10 +67,11 @@ class CopyDownloads:
         now = self._environment.get_time()
         timeout = TIMEOUT_FACTOR * self._durations.seconds + MIN_TIMEOUT_SECONDS
         free_bytes = BACKGROUND_WINDOW_BYTES if has_unfinished_slices else WINDOW_BYTES
-        for index, item in self._downloads.items():  # The requested ones come first.
+        # The requested ones come first. In the order of the slices, blobs complete one by one.
+        for item in sorted(self._downloads.values(), key=_rank_download):
             if item.has_arrived or item.is_requested_from_owner:
                 continue
-            offer = item.offer
+            offer, index = item.offer, item.offer.slice_index
             if item.requested_at is None:
                 if free_bytes <= 0:
                     return

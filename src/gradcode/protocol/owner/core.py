@@ -10,7 +10,7 @@ from functools import partial
 
 import numpy as np
 
-from gradcode.common.hashing import Buffer, compute_short_digest
+from gradcode.common.hashing import Buffer, compute_joint_digest, compute_short_digest
 from gradcode.common.spans import record_span
 from gradcode.compression.packing import is_packed_vector, unpack_integers
 from gradcode.protocol.buffers import BlobCache, EarlyFrames
@@ -36,6 +36,7 @@ from gradcode.protocol.messages import (
     Verified,
     WrongTerms,
 )
+from gradcode.protocol.owner.blobs import split_blob_slices
 from gradcode.protocol.owner.copies import CopyDownloads, create_duration_median
 from gradcode.training.chain import Checkpoint
 from gradcode.training.numerics import Numerics, TrainingState
@@ -44,6 +45,9 @@ from gradcode.verification.fingerprint import add_fingerprints, compute_fingerpr
 
 EARLY_TERM_BYTES = 16 << 20
 STATUS_SECONDS = 0.25
+# A follower that is more versions behind downloads no totals. That leaves its link to the missing
+# payloads or a snapshot, and bounds the blobs that it stages.
+MAX_FOLLOWED_LAG = 32
 DIRECT_PUSH_COUNT = 6  # An owner sends its last slices to every site, which saves them a hop.
 
 
@@ -72,6 +76,8 @@ class OwnedStep:
     plan: OwnerPlan
     segments: list[range]
     copies: CopyDownloads
+    blob_slices: list[range]
+    staged_blobs: set[range] = field(default_factory=set)  # Of blob_slices, on a follower.
     slices: dict[int, OwnedSlice] = field(default_factory=dict)
     epoch: int = 0
     metadata: bytes | None = None
@@ -86,9 +92,19 @@ class OwnedStep:
     last_term_at: float = 0.0
     unpublished: set[int] = field(default_factory=set)  # Of the slices of this coordinator.
 
+    @property
+    def is_being_built(self) -> bool:
+        """Whether the optimizer has been given every slice, so that a candidate will follow."""
+        return len(self.started) == len(self.segments)
+
     def list_held_slices(self) -> set[int]:
         """Return the slices for which nothing more has to arrive."""
         return {index for index, item in self.slices.items() if item.has_inputs}
+
+    def list_total_buffers(self, indexes: range) -> list[memoryview]:
+        """Return the buffers of these slices' totals, which are those of a finished candidate."""
+        parts = (part for index in indexes for part in self.slices[index].total or ())
+        return [part if isinstance(part, memoryview) else memoryview(part) for part in parts]
 
 
 class OwnerCore:
@@ -98,9 +114,10 @@ class OwnerCore:
         numerics: Numerics,
         name: str,
         get_saved: Callable[[], Checkpoint],
+        is_follower: bool = False,
     ) -> None:
         self._environment, self._numerics, self._name = environment, numerics, name
-        self._get_saved = get_saved
+        self._get_saved, self._is_follower = get_saved, is_follower
         self.steps: dict[bytes, OwnedStep] = {}
         update_size = sum(numerics.chunk_sizes)
         self.updates = BlobCache(count_retained_updates(update_size) * update_size)
@@ -117,8 +134,12 @@ class OwnerCore:
         if isinstance(order, OwnerPlan):
             if order.rate_reduction_count != len(self._numerics.spec.rate_reductions):
                 return  # This coordinator's log is behind, so it would apply an old rate.
+            if order.context.version > self._get_saved().state.version + MAX_FOLLOWED_LAG:
+                return
             copies = CopyDownloads(self._environment, self._copy_durations)
-            self.steps[order.step_id] = OwnedStep(order, list_slices(order.slice_bounds), copies)
+            segments = list_slices(order.slice_bounds)
+            blob_slices = split_blob_slices(self._numerics.layout, segments)
+            self.steps[order.step_id] = OwnedStep(order, segments, copies, blob_slices)
             self.keep_steps(order.live_steps)
             self._early_terms.expire_frames()
             self._early_totals.expire_frames()
@@ -194,6 +215,9 @@ class OwnerCore:
         for step in self.steps.values():
             self._send_report(step)
             step.copies.send_requests(bool(step.unpublished))
+        self._send_status()
+
+    def _send_status(self) -> None:
         states = [step.candidate.state for step in self.steps.values() if step.candidate]
         version = max(state.version for state in [self._get_saved().state, *states])
         now = self._environment.get_time()
@@ -251,13 +275,27 @@ class OwnerCore:
                 step.copies.request_from_owner(index)
 
         step.copies.send_requests(bool(step.unpublished))
-        self._environment.submit("optimizer", partial(compute_short_digest, copy), accept_copy)
+        self._environment.submit("optimizer", partial(_compute_total_digest, [copy]), accept_copy)
 
     def _accept_total(self, step: OwnedStep, index: int, total: Buffer) -> None:
         step.copies.remove_slice(index)
         if step.slices[index].total is None:
             step.slices[index].total = [total]
             self._start_slice(step, index)
+            self._stage_received_blob(step, index)
+
+    def _stage_received_blob(self, step: OwnedStep, index: int) -> None:
+        """Write the blob of slice index once its totals are held, with or without a parent.
+
+        So no save waits for a follower's optimizer, and one that is behind catches up from its own
+        disk. The leader instead stages its candidate's buffers, which its save recognizes.
+        """
+        (blob,) = (blob for blob in step.blob_slices if index in blob)
+        if not self._is_follower or blob in step.staged_blobs:
+            return
+        if all(step.slices[other].total is not None for other in blob):
+            step.staged_blobs.add(blob)
+            self._environment.stage_payload(step.list_total_buffers(blob), True)
 
     def _set_routes(self, step: OwnedStep, order: RouteOrder) -> None:
         step.epoch, step.metadata = order.epoch, order.metadata
@@ -268,6 +306,7 @@ class OwnerCore:
                 continue
             step.slices[index] = OwnedSlice(route)
             step.copies.remove_slice(index)
+            step.staged_blobs = {blob for blob in step.staged_blobs if index not in blob}
             (step.unpublished.add if route.owner == self._name else step.unpublished.discard)(index)
             if index in step.started:
                 step.builder, step.candidate, step.started, step.applied = None, None, set(), set()
@@ -276,6 +315,7 @@ class OwnerCore:
         self._start_slices(step)
 
     def _find_parent(self, step: OwnedStep) -> TrainingState | None:
+        """Return the state on which step can be built now."""
         saved, plan = self._get_saved(), step.plan
         if saved.state.version == plan.context.version - 1:
             return saved.state if saved.weights_id == plan.context.parent_id else None
@@ -300,6 +340,8 @@ class OwnerCore:
             step.builder = StepBuilder(
                 self._numerics, parent, context.parent_id, scales, step.metadata
             )
+            self._start_slices(step)  # Others may have had their inputs before the parent.
+            return
         builder, segments, inputs = step.builder, step.segments[index], item.list_inputs()
         step.started.add(index)
 
@@ -331,7 +373,12 @@ class OwnerCore:
             for other, segments in enumerate(step.segments):
                 self._publish_slice(step, other, *_read_slice(builder, segments))
         step.candidate = builder.finish(self._list_group_sums(step))
-        self._environment.stage_payload(step.candidate.list_total_buffers(), bool(step.plan.peers))
+        if not step.plan.peers:
+            self._environment.stage_payload(step.candidate.list_total_buffers(), False)
+        elif not self._is_follower:
+            for blob in step.blob_slices:
+                self._environment.stage_payload(step.list_total_buffers(blob), True)
+        self._send_status()  # It precedes this coordinator's reports of the next step.
         self.keep_saved_parents()
 
     def _publish_slice(
@@ -347,6 +394,7 @@ class OwnerCore:
         self._push_slice(step, index, applied.update, digest)
         if plan.peers:
             self._share_total(step, index)
+            self._stage_received_blob(step, index)
         sums = applied.square_sums.tobytes()
         step.new_reports.append(
             SliceReport(index, route.epoch, digest, applied.chunk_digests, sums)
@@ -388,14 +436,15 @@ class OwnerCore:
             for peer in plan.peers:
                 self._environment.send(peer, Total(plan.step_id, index, route.epoch), total)
             return
-        _, relay, term = terms[0]
+        (_, relay, term), parts = terms[0], step.slices[index].total or []
 
         def send_offers(digest: bytes) -> None:
             offer = CopyOffer(plan.step_id, index, route.epoch, relay, digest, len(term))
             for peer in plan.peers:
                 self._environment.send(peer, offer)
 
-        self._environment.submit("optimizer", partial(compute_short_digest, term), send_offers)
+        # A term that packs the same values differently must not reach the peers' blobs.
+        self._environment.submit("optimizer", partial(_compute_total_digest, parts), send_offers)
 
     def _send_report(self, step: OwnedStep) -> None:
         if step.new_terms or step.new_reports:
@@ -430,6 +479,10 @@ class OwnerCore:
             return WrongTerms(check.step_id, check.key[:KEY_PREFIX_SIZE], tuple(wrong))
 
         self._environment.submit("check", find_wrong_terms, partial(self._environment.send, LEADER))
+
+
+def _compute_total_digest(parts: list[Buffer]) -> bytes:
+    return bytes.fromhex(compute_joint_digest(parts))
 
 
 def _read_slice(builder: StepBuilder, segments: range) -> tuple[AppliedRange, bytes]:
