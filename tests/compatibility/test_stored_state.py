@@ -37,8 +37,9 @@ needs_archived_torch = pytest.mark.skipif(
     or platform.machine() != "x86_64",
     reason="a PyTorch job needs the PyTorch version and the architecture that prepared it",
 )
+needs_lightning = pytest.mark.skipif(not find_spec("lightning"), reason="needs lightning")
 LONG_TORCH_MARKS = [pytest.mark.long, needs_archived_torch]
-ESTIMATING_RELEASES = ["0.3.0", "0.4.0"]
+ESTIMATING_RELEASES = ["0.3.0", "0.4.0", "0.4.1"]
 # Their manifests hold fitted effects, closures, class weights and conditional regions.
 ESTIMATED_RUNS = [
     *product(ESTIMATING_RELEASES, ["closures", "shipments"]),
@@ -46,6 +47,12 @@ ESTIMATED_RUNS = [
         pytest.param(release, run, marks=LONG_TORCH_MARKS)
         for release, run in product(ESTIMATING_RELEASES, ["pytorch_history", "class_weights"])
     ),
+    ("0.4.1", "calendar"),
+    ("0.4.1", "weekly"),
+    # They have backward hooks, or a Lightning hook that is not called.
+    pytest.param("0.4.1", "clipping_hooks", marks=LONG_TORCH_MARKS),
+    pytest.param("0.4.1", "hooks", marks=LONG_TORCH_MARKS),
+    pytest.param("0.4.1", "lightning_hook", marks=[*LONG_TORCH_MARKS, needs_lightning]),
 ]
 RUNS = [
     *product(RELEASES, ["table", "warm_start"]),
@@ -153,7 +160,7 @@ def test_original_command_resumes_the_run(digests, run, options):
 @pytest.mark.parametrize(("release", "run"), ESTIMATED_RUNS)
 @pytest.mark.long
 def test_original_command_resumes_a_run_with_estimated_inputs(digests, run):
-    test_original_command_resumes_the_run(digests, run, [])
+    test_original_command_resumes_the_run(digests, run, ["--data=weekly-sums"] * (run == "weekly"))
 
 
 @pytest.mark.parametrize("release", ESTIMATING_RELEASES)
@@ -173,6 +180,20 @@ def test_export_with_future_covariates_gives_the_released_forecasts(
 ):
     options = ["--run-model-code"] if run.startswith("pytorch") else []
     run_command("predict", f"{run}/model", f"--data={source}", "--output=actual.csv", *options)
+    check_forecast("actual.csv", expected_file)
+
+
+@pytest.mark.parametrize("release", ["0.4.1"])
+@pytest.mark.parametrize(
+    ("model", "options", "expected_file"),
+    [
+        ("calendar/model", ["--data=lanes.csv", "--job=calendar.toml"], "calendar-forecast.csv"),
+        ("weekly/model", ["--data=weekly-sums"], "weekly-forecast.csv"),
+        ("state/current", ["--data=state/dataset"], "state/forecast.csv"),
+    ],
+)
+def test_export_with_a_plan_gives_the_released_forecasts(digests, model, options, expected_file):
+    assert main(["predict", model, *options, "--output=actual.csv"]) == 0
     check_forecast("actual.csv", expected_file)
 
 
@@ -201,6 +222,23 @@ def test_sum_dataset_skips_a_stored_file_and_adds_a_new_one(digests):
     for name in ("shipments-2.csv", "shipments-3.csv"):
         assert main(["prepare", name, "sums", "--append"]) == 0
     np.testing.assert_array_equal(read_targets("sums"), read_targets("appended-sums"))
+
+
+@pytest.mark.parametrize("release", ["0.4.1"])
+def test_dataset_with_planned_rows_takes_an_append(digests):
+    assert main(["prepare", "weekly-3.csv", "weekly-sums", "--append"]) == 0
+    np.testing.assert_array_equal(read_targets("weekly-sums"), read_targets("appended-weekly-sums"))
+
+
+@pytest.mark.parametrize("release", ["0.4.1"])
+@pytest.mark.long
+def test_night_continues_the_state_directory(digests):
+    options = "weekly.toml", "--state-dir=state", "--workers=4", "--attempts=1"
+    run_command("night", *options, "--night=2030-01-02", "--data=weekly-3.csv")
+    assert Path("state/current").resolve() == Path("state/nights/2030-01-02/model").resolve()
+    np.testing.assert_array_equal(
+        read_targets("state/dataset"), read_targets("appended-weekly-sums")
+    )
 
 
 @pytest.mark.parametrize("source", ["history.csv", "dataset"])

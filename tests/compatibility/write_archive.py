@@ -146,6 +146,110 @@ class Classifier(nn.Module):
             inputs = inputs + self.branch(inputs)
         return self.head(self.norm(inputs))
 """,
+    "hooks.toml": f"""{CODING}
+[model]
+factory = "hooks.py:create_model"
+arguments = {{limit = 1e6}}
+[training]
+batch_size = 32
+""",
+    "clipping_hooks.toml": f"""{CODING}
+[model]
+factory = "hooks.py:create_model"
+arguments = {{limit = 0.01}}
+loss_reduction = "shard_mean"
+[training]
+batch_size = 32
+""",
+    "hooks.py": """import torch
+from torch import nn
+
+
+class Regressor(nn.Module):
+    def __init__(self, limit):
+        super().__init__()
+        self.body, self.head, self.limit = nn.Linear(8, 8), nn.Linear(8, 3), limit
+        self.head.weight.register_hook(lambda gradient: gradient.clamp(-10 * limit, 10 * limit))
+
+    def forward(self, inputs):
+        hidden = self.body(inputs).tanh()
+        if hidden.requires_grad:
+            hidden.register_hook(lambda gradient: 0.3 * gradient.clamp(-self.limit, self.limit))
+        return self.head(hidden)
+
+
+def compute_loss(outputs, targets):
+    mask = targets > 0
+    return ((outputs - targets).square() * mask).sum() / mask.sum().clamp(min=1)
+
+
+def create_model(limit):
+    inputs = torch.randn(256, 8)
+    dataset = torch.utils.data.TensorDataset(inputs, inputs[:, :3] + 0.5)
+    return Regressor(limit), compute_loss, dataset
+""",
+    "lightning_hook.toml": f"""{CODING}
+[model]
+factory = "lightning_hook.py:create_model"
+[training]
+batch_size = 32
+""",
+    "lightning_hook.py": """import lightning
+import torch
+from torch import nn
+
+
+class Classifier(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.Linear(8, 3)
+
+    def training_step(self, batch, batch_idx):
+        return nn.functional.cross_entropy(self.layer(batch[0]), batch[1], ignore_index=2)
+
+    def on_train_epoch_end(self):
+        self.log("weight_norm", self.layer.weight.norm())
+
+    def configure_optimizers(self):
+        return torch.optim.AdamW(self.parameters(), lr=0.01)
+
+
+def create_model():
+    inputs = torch.randn(256, 8)
+    labels = (inputs[:, 0] > 0).long() + (inputs[:, 1] > 1).long()
+    dataset = torch.utils.data.TensorDataset(inputs, labels)
+    return Classifier(), torch.utils.data.DataLoader(dataset, batch_size=32)
+""",
+    "calendar.toml": f"""{CODING}
+[model]
+parameters = 10000
+[training]
+batch_size = 32
+[data]
+path = "lanes.csv"
+horizon = 7
+frequency = "day"
+last_complete = "day"
+duplicates = "sum"
+missing = "zero"
+future_columns = ["holiday"]
+covariate_paths = ["lanes-calendar.csv"]
+""",
+    "weekly.toml": f"""{CODING}
+[model]
+parameters = 10000
+[training]
+batch_size = 32
+steps = 5
+quality_margin = 9
+[data]
+horizon = 2
+frequency = "week"
+duplicates = "sum"
+missing = "zero"
+overlap = "replace"
+future_columns = ["promotion"]
+""",
     "liar.toml": '[[faults]]\nkind = "lie"\nworkers = ["worker-4"]\n',
 }
 # The command, with certificates that are valid for millennia, so that no test sees them expire.
@@ -164,6 +268,11 @@ RUN_OPTIONS = {
     "shipments": ["--workers=4"],
     "pytorch_history": ["--workers=4"],
     "class_weights": ["--workers=4"],
+    "hooks": ["--workers=4"],
+    "clipping_hooks": ["--workers=4"],
+    "lightning_hook": ["--workers=4"],
+    "calendar": ["--workers=4"],
+    "weekly": ["--workers=4", "--data=weekly-sums"],
 }
 # The run and the data of each file of forecasts.
 FORECASTS = {
@@ -172,6 +281,8 @@ FORECASTS = {
     "pytorch-forecast.csv": ("pytorch_history", "stores.csv"),
     "shipments-forecast.csv": ("shipments", "shipments-1.csv"),
     "sums-forecast.csv": ("shipments", "sums"),
+    "calendar-forecast.csv": ("calendar", "lanes.csv"),
+    "weekly-forecast.csv": ("weekly", "weekly-sums"),
 }
 
 
@@ -210,6 +321,37 @@ def write_sum_datasets(rng):
     run_command("prepare", "shipments-3.csv", "appended-sums", "--append")
 
 
+def write_weekly_datasets(rng):
+    """Each export ends within a week, and has a daily plan for the next 18 days.
+
+    appended-weekly-sums is the result of appending weekly-3.csv to weekly-sums.
+    """
+    promotions = {key: int(rng.random() < 0.3) for key in product(range(4), range(320))}
+    for index, days in enumerate([range(282), range(282, 283), range(283, 291)], 1):
+        rows = [
+            (f"lane-{lane}", day, rng.randint(10, 20) * (1 + value) if day in days else "", value)
+            for (lane, day), value in promotions.items()
+            if days.start <= day < days.stop + 18
+        ]
+        write_table(f"weekly-{index}.csv", ["unique_id", "ds", "y", "promotion"], rows)
+    run_command("prepare", "weekly-1.csv", "weekly-sums", "--job=weekly.toml")
+    run_command("prepare", "weekly-2.csv", "weekly-sums", "--append")
+    shutil.copytree("weekly-sums", "appended-weekly-sums")
+    run_command("prepare", "weekly-3.csv", "appended-weekly-sums", "--append")
+
+
+def write_night_state():
+    """The night appends one table of --data and one of incoming/."""
+    Path("state/incoming").mkdir(parents=True)
+    shutil.copy("weekly-2.csv", "state/incoming")
+    options = ["--state-dir=state", "--night=2030-01-01", "--workers=4", "--data=weekly-1.csv"]
+    run_command("night", "weekly.toml", *options)
+    for path in Path("state").glob("nights/*/runs/*/logs"):
+        shutil.rmtree(path)
+    for path in [*Path("state").rglob("report.html"), *Path("state").rglob("etcd.log")]:
+        path.unlink()
+
+
 def run_command(*arguments):
     command = [sys.executable, "-c", COMMAND_SOURCE, sys.argv[2], *arguments]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
@@ -243,11 +385,15 @@ def write_archive(archive_path):
     header = ["unique_id", "ds", "y", "is_open", "promotion", "price"]
     write_table("stores.csv", header, iterate_store_rows(random.Random(0)))
     write_sum_datasets(random.Random(1))
+    write_weekly_datasets(random.Random(2))
+    write_night_state()
+    run_command("generate", "lanes.csv", "--shipments", "--series=6", "--days=400")
     Path("digests.json").write_text(json.dumps({name: write_run(name) for name in RUN_OPTIONS}))
     for path in Path("table").glob(f"replicas/*/snapshots/*/*0{SAVED_VERSION}-*"):
         path.unlink()  # Leaves an earlier snapshot and a payload, as an interrupted run does.
     for output, (run, data) in FORECASTS.items():
         options = ["--run-model-code"] if run.startswith("pytorch") else []
+        options += ["--job=calendar.toml"] * (run == "calendar")
         run_command("predict", f"{run}/model", f"--data={data}", f"--output={output}", *options)
     addresses = [f"--coordinator=east=127.0.0.1:{port}" for port in (7000, 7010, 7020)]
     run_command("init", "cluster", *addresses)
