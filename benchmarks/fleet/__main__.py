@@ -23,7 +23,8 @@ MAX_TRACED_STEP_COUNT = 64  # The spans of more steps would not fit in a coordin
 
 
 def create_credentials(arguments, _):
-    machines.create_credentials(machines.read_machines(arguments.fleet), arguments.credentials)
+    fleet = machines.read_machines(arguments.fleet)
+    machines.create_credentials(fleet, arguments.credentials, arguments.port)
 
 
 def run_node(arguments, options):
@@ -129,7 +130,8 @@ def main():
             command.add_argument(path, type=Path)
         return command
 
-    add_command("init", create_credentials, "enroll every machine", "fleet", "credentials")
+    init = add_command("init", create_credentials, "enroll every machine", "fleet", "credentials")
+    init.add_argument("--port", type=int, default=7400, help="each coordinator's first of six")
     node = add_command("node", run_node, "run this machine's node", "fleet", "credentials")
     node.add_argument("--host", required=True)
     node.add_argument("--load-file", required=True)

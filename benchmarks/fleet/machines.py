@@ -33,9 +33,9 @@ def read_machines(path):
         return [Machine(*row) for row in csv.reader(file)]
 
 
-def create_credentials(machines, directory):
+def create_credentials(machines, directory, port):
     coordinators = sorted(machine for machine in machines if machine.is_coordinator)
-    options = [f"--coordinator={machine.site}={machine.host}" for machine in coordinators]
+    options = [f"--coordinator={item.site}={item.host}:{port}" for item in coordinators]
     subprocess.run([*GRADCODE, "init", directory, *options], check=True)
     authority = Authority.load(directory)
     for name, site, host in set(machines) - set(coordinators):
