@@ -4,6 +4,9 @@ from enum import IntEnum
 
 from gradcode.redaction import redact_text
 
+# A command also writes its error to the file that this variable names. `night` sets it.
+ERROR_FILE_VARIABLE = "GRADCODE_ERROR_FILE"
+
 
 class ExitStatus(IntEnum):
     DONE = 0

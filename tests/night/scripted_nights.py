@@ -73,7 +73,7 @@ class ScriptedNights:
         shutil.copy(f"{args.model}/weights", args.output)
         return 0
 
-    def _run_command(self, command, *arguments, on_poll=lambda: None):
+    def _run_command(self, command, *arguments, on_poll=lambda: None, on_error=None):
         args = create_parser().parse_args([command, *map(str, arguments)])
         if command == "prepare" and self.runs_prepare:
             return self.on_append() or main([command, *map(str, arguments)])

@@ -1,9 +1,11 @@
 """The `gradcode` command. Command modules import their dependencies only when they run."""
 
 import argparse
+import os
 import sys
 import traceback
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -21,7 +23,7 @@ from gradcode.cli import (
 from gradcode.cli.data_commands import print_data_messages
 from gradcode.cli.options import ExitStatus, discard_output
 from gradcode.common.paths import parse_local_path
-from gradcode.errors import GradcodeError, InputError, get_exit_status
+from gradcode.errors import ERROR_FILE_VARIABLE, GradcodeError, InputError, get_exit_status
 from gradcode.redaction import redact_text
 
 COMMAND_MODULES = (
@@ -76,6 +78,12 @@ def create_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def _store_error(message: str) -> None:
+    if path := os.environ.get(ERROR_FILE_VARIABLE):
+        with suppress(OSError):  # A full disk must not hide the error on standard error.
+            Path(path).write_text(redact_text(message), "utf-8", "backslashreplace")
+
+
 def main(arguments: Sequence[str] | None = None) -> int:
     args = create_parser().parse_args(arguments)
     try:
@@ -88,10 +96,12 @@ def main(arguments: Sequence[str] | None = None) -> int:
         return ExitStatus.FAILED
     except (GradcodeError, OSError) as error:
         print(f"gradcode: error: {redact_text(str(error))}", file=sys.stderr)
+        _store_error(str(error))
         return get_exit_status(error)
     except KeyboardInterrupt:
         print("gradcode: interrupted", file=sys.stderr)
         return ExitStatus.INTERRUPTED
-    except Exception:
+    except Exception as error:
+        _store_error(f"{error!r}; the log has the traceback")
         print(redact_text(traceback.format_exc()), end="", file=sys.stderr)
         return ExitStatus.FAILED

@@ -24,6 +24,7 @@ BATCH_PREFIX = ".batch-"
 # Absent until a run has appended all its --data tables, which earlier releases did not record.
 RECORDED_FILE = ".tables-recorded"
 MAX_LATER_TABLE_COUNT = 1000  # Limits the length of a command line.
+MAX_LISTED_ERROR_COUNT = 10
 
 
 def move_table(table: Path, destination: Path, move_file: Callable[[Path, Path], object]) -> None:
@@ -50,7 +51,18 @@ class TableAppender:
         self._state_directory = options.state_directory.resolve()
         self._incoming = self._state_directory / "incoming"
         self._failed_tables = list(options.tables)  # Of NightSources.tables.
-        self.failure_cause = ""
+        self._errors: dict[str, str] = {}  # Of the last attempt, by table or dataset.
+
+    @property
+    def failure_cause(self) -> str:
+        errors = list(self._errors.items())
+        texts = [text if name in text else f"{name}: {text}" for name, text in errors]
+        if len(texts) > MAX_LISTED_ERROR_COUNT:
+            texts[MAX_LISTED_ERROR_COUNT:] = [f"the log has all {len(texts)} errors"]
+        return "; ".join(texts)
+
+    def _record_error(self, location: str | Path, error: object) -> None:
+        self._errors[redact_text(str(location))] = str(error)
 
     def _list_batches(self) -> list[Path]:
         return sorted((self._incoming / CLAIM_DIRECTORY).glob(BATCH_PREFIX + "[0-9]" * 6))
@@ -92,14 +104,19 @@ class TableAppender:
         logger.info("night: %s %s; it is now in %s", outcome, table.name, directory)
 
     def _run_prepare(self, sources: NightSources, table: str | Path, *arguments: object) -> int:
+        self._errors.pop(redact_text(str(table)), None)
         try:
             is_new = sources.may_create_dataset and find_dataset(sources.dataset) is None
         except GradcodeError as error:
             logger.warning("night: %s", error)
+            self._record_error(table, error)
             return get_exit_status(error)
         arguments += (*self._options.job_arguments, *["--append"] * (not is_new))
         arguments += ("--report-table-errors",)
-        return commands.run_command("prepare", table, sources.dataset, *arguments)
+        on_error = partial(self._record_error, table)
+        return commands.run_command(
+            "prepare", table, sources.dataset, *arguments, on_error=on_error
+        )
 
     def _append_table(self, sources: NightSources, table: str | Path, *arguments: object) -> int:
         run_attempt = partial(self._run_prepare, sources, table, *arguments)
@@ -111,10 +128,12 @@ class TableAppender:
 
     def _delete_stale_marker(self, sources: NightSources) -> int:
         """RECORDED_FILE does not apply to a dataset that has since been prepared or restored."""
+        self._errors.clear()
         try:
             pointer = read_pointer(sources.dataset)
         except GradcodeError as error:
             logger.warning("night: %s", error)
+            self._record_error(sources.dataset, error)
             return get_exit_status(error)
         if pointer and not pointer.night_file_lists:
             (self._state_directory / RECORDED_FILE).unlink()
@@ -158,11 +177,13 @@ class TableAppender:
                 continue
             status = self._append_table(sources, table, *_format_later_tables(claimed[index + 1 :]))
             if status not in (ExitStatus.DONE, ExitStatus.BAD_TABLE):
-                self.failure_cause = (
+                advice = (
                     f"{table} waits for the next run, as do the later tables. If it is at fault, "
                     "correct or delete it there"
                 )
-                logger.warning("night: %s", self.failure_cause)
+                logger.warning("night: %s", advice)
+                error = self._errors.get(redact_text(str(table)))
+                self._record_error(table, f"{error}. {advice}" if error else advice)
                 return status
             self._archive_table(table, "rejected" if status else "appended")
             has_bad_table |= bool(status)

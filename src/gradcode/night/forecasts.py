@@ -1,6 +1,7 @@
 """Writes the forecast files of a night with the current model, and moves their links."""
 
 import json
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -20,13 +21,14 @@ def run_predict(
     dataset: str,
     output: Path,
     *extra_arguments: str,
+    on_error: Callable[[str], None],
 ) -> int:
     # The model's code, if it has any, is the job's own.
     arguments = [model, "--run-model-code", "--output", output]
     if data.covariate_paths or data.future_defaults or data.open_column:
         arguments += options.job_arguments
     arguments += ["--data", dataset, "--use-model-settings", *extra_arguments]
-    return commands.run_command("predict", *arguments)
+    return commands.run_command("predict", *arguments, on_error=on_error)
 
 
 def compute_forecast_level(path: Path) -> float:
@@ -54,7 +56,8 @@ class ForecastWriter:
 
     def _run_predict(self, dataset: str, output: Path, *extra_arguments: str) -> int:
         inputs = self._options, self._data, self._state.current_model, dataset
-        run_attempt = partial(run_predict, *inputs, output, *extra_arguments)
+        on_error = partial(setattr, self, "failure_cause")
+        run_attempt = partial(run_predict, *inputs, output, *extra_arguments, on_error=on_error)
         return retry_on_failure(self._options, "predict", run_attempt)
 
     def _list_links(self, stem: str) -> list[Path]:

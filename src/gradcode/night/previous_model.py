@@ -44,9 +44,13 @@ def compare_changed_model(
         return {}
     output, scores = model.with_name(".holdout.json"), []
     for path in (model, previous_model):
-        status = run_predict(options, data, path, dataset, output, "--score-holdout")
+        errors: list[str] = []
+        inputs = options, data, path, dataset, output
+        status = run_predict(*inputs, "--score-holdout", on_error=errors.append)
         if status:
-            message = f"cannot score {path} on the holdout: exit status {status}"
+            message = ": ".join(
+                [f"cannot score {path} on the holdout: exit status {status}", *errors]
+            )
             advice = ". To publish without that comparison, delete the link `current` and run again"
             raise GradcodeError(message if path == model else message + advice)
         scores.append(json.loads(output.read_bytes()))

@@ -2,7 +2,7 @@
 
 import json
 import shlex
-import subprocess
+import tempfile
 from contextlib import suppress
 from functools import cached_property, partial
 from pathlib import Path
@@ -93,7 +93,9 @@ class Night:
                 sources = self._sources
             except GradcodeError as error:
                 logger.warning("night: %s", error)
+                self._failure_causes[stage] = str(error)
                 return get_exit_status(error)
+            self._failure_causes[stage] = ""
             if (key := get_location_key(sources.dataset)) != self._record.dataset:
                 with suppress(GradcodeError):  # The stage itself reports a fault of the store.
                     if find_dataset(sources.dataset):
@@ -165,25 +167,31 @@ class Night:
 
     def _renew_tokens(self) -> int:
         status, directory = 0, self._state.path / "tokens"
+        on_error = partial(self._failure_causes.__setitem__, "tokens")
         for name, text in self._options.tokens:
             arguments = [f"--cluster={self._options.cluster}", f"--expires={TOKEN_LIFETIME}"]
-            command = commands.create_command("token", *arguments, *shlex.split(text))
-            result = subprocess.run(command, stdout=subprocess.PIPE)
-            if result.returncode == ExitStatus.DONE:
-                directory.mkdir(mode=0o700, exist_ok=True)
-                write_atomically(directory / f"{name}.token", result.stdout)
-            status = status or result.returncode
+            arguments += shlex.split(text)
+            with tempfile.TemporaryFile(dir=self._state.path) as output:
+                exit_status = commands.run_command(
+                    "token", *arguments, on_error=on_error, stdout=output
+                )
+                if exit_status == ExitStatus.DONE:
+                    output.seek(0)
+                    directory.mkdir(mode=0o700, exist_ok=True)
+                    write_atomically(directory / f"{name}.token", output.read())
+            status = status or exit_status
         return status
 
     def _append_tables(self) -> int:
-        claim_status = ExitStatus.DONE
+        claim_status, claim_error = ExitStatus.DONE, ""
         try:
             self._appender.claim_tables()
         except OSError as error:  # The tables before that one are appended.
             logger.warning("night: append: %s", error)
-            claim_status, self._failure_causes["append"] = ExitStatus.FAILED, str(error)
+            claim_status, claim_error = ExitStatus.FAILED, str(error)
         status = self._wait_for_sources("append") or self._appender.append_tables(self._sources)
-        self._failure_causes.setdefault("append", self._appender.failure_cause)
+        causes = claim_error, self._failure_causes["append"], self._appender.failure_cause
+        self._failure_causes["append"] = "; ".join(filter(None, causes))
         return status or claim_status
 
     def _report_missing_result(self, reason: str) -> None:
@@ -269,7 +277,7 @@ class Night:
     def _write_forecasts(self) -> int:
         writer = self._forecast_writer
         status = self._wait_for_sources("predict") or writer.write_forecasts(self._sources.dataset)
-        self._failure_causes["predict"] = writer.failure_cause
+        self._failure_causes["predict"] = self._failure_causes["predict"] or writer.failure_cause
         return status
 
     def _delete_old_nights(self) -> int:

@@ -110,6 +110,10 @@ class Training(ABC):
             self.failure_cause = str(error)
             return get_exit_status(error)
 
+    def _run_command(self, *arguments: object, **options: Any) -> int:
+        on_error = partial(setattr, self, "failure_cause")
+        return commands.run_command(*arguments, on_error=on_error, **options)
+
     def _keeps_recorded_job(self) -> bool:
         """Rows that arrive during an interrupted night must not restart its training."""
         has_settings = self._record.settings_digest in (None, self._settings_digest)
@@ -117,7 +121,7 @@ class Training(ABC):
 
     def _derive_job_name(self) -> str:
         if (dataset := find_dataset(self._dataset)) is None:
-            raise InputError(f"--dataset {self._dataset} is not a prepared dataset")
+            raise InputError(f"there is no prepared dataset at {self._dataset}")
         return derive_job_name(self._options.night, dataset.digest, self._settings_digest)
 
     def _record_job(self, name: str, job_id: str | None) -> None:
@@ -151,7 +155,7 @@ class LocalTraining(Training):
             ):
                 raise JobStopped
         arguments = self._prepare_output(f"runs/{name}")
-        return commands.run_command("train", *self._job_arguments, *arguments)
+        return self._run_command("train", *self._job_arguments, *arguments)
 
     def list_validations(self, job_id: str) -> list[ValidationRecord]:
         assert self.output is not None
@@ -247,7 +251,7 @@ class ClusterTraining(Training):
 
     def _run_submit(self, *arguments: object, **options: Any) -> int:
         arguments = "--cluster", self._options.cluster, *self._job_arguments, *arguments
-        return commands.run_command("submit", *arguments, **options)
+        return self._run_command("submit", *arguments, **options)
 
     def _continue_job(self, job: JobListing, action: Action) -> int:
         if action == "refuse":
@@ -257,7 +261,7 @@ class ClusterTraining(Training):
         self._adopt_job(job, self._record.job_id)
         arguments = [f"--job={job.job_id}", *self._prepare_output(RESULTS_DIRECTORY)]
         if action == "wait":
-            return commands.run_command("wait", "--cluster", self._options.cluster, *arguments)
+            return self._run_command("wait", "--cluster", self._options.cluster, *arguments)
         arguments += ["--resume", "--keep-stop", f"--name={self._record.job_name}", "--wait"]
         status = self._run_submit(*arguments, on_poll=partial(self._record_resume, job))
         if status == ExitStatus.BAD_INPUT and (
