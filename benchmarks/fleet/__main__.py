@@ -38,11 +38,12 @@ def run_job(arguments, options):
     started_at = time.time()
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     print(f"`submit` took {time.time() - started_at:.1f} s.", flush=True)
-    exit_status = watch_job(arguments, options)
-    client = Client(arguments.credentials, timeout=60)
-    if not (arguments.keep_running or client.get_ledger().get_job().has_ended):
-        client.stop()
-    return exit_status
+    try:
+        return watch_job(arguments, options)
+    finally:
+        client = Client(arguments.credentials, timeout=60)
+        if not (arguments.keep_running or client.get_ledger().get_job().has_ended):
+            client.stop()
 
 
 def run_local_job(arguments, options):
