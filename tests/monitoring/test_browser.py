@@ -121,3 +121,20 @@ def test_hourly_backtest_is_readable_on_a_phone(tmp_path, cutoff_count):
             assert await page.evaluate(LIST_CLIPPED_TEXT) == []
 
     asyncio.run(run_scenario())
+
+
+def test_page_of_a_dead_coordinator_links_to_the_others_and_drops_the_state():
+    coordinator = FakeCoordinator(create_status(16, 5), create_records(5))
+
+    async def run_scenario():
+        async with open_page() as page:
+            async with serve_status_page(coordinator):
+                await page.goto(coordinator.url)
+                await expect(page.locator("h1")).to_contain_text("running")
+            await expect(page.locator("#offline")).to_be_visible()
+            link = page.locator("#offline a")
+            await expect(link).to_have_attribute("href", "http://[::1]:7005/")
+            await expect(page.locator("h1")).to_have_text("gradcode status: unknown")
+            await expect(page.locator("#activity")).to_be_hidden()
+
+    asyncio.run(run_scenario())

@@ -1,6 +1,7 @@
 """What the profile of synthetic spans says. Step 5 lasts from time 10 to time 20."""
 
 import random
+from itertools import accumulate, pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from gradcode.monitoring.profile import (
     select_steps,
 )
 from gradcode.monitoring.trace import FLEET_PHASES, select_spans
-from gradcode.schema.profile import PathSegment, Slowdown, StepProfile
+from gradcode.schema.profile import PathSegment, PlanWait, Slowdown, StepProfile
 from gradcode.schema.trace import ClusterTrace, ProcessTrace, ReportedSpan
 
 STEP = ReportedSpan("step", 5, 10, 20)
@@ -186,3 +187,37 @@ def test_late_relay_is_named_in_place_of_the_coordinator_that_awaits_it():
         "The longest phase is collecting the sums: 50% of 10 s",
         "Later than their sites in collecting the sums: east-2",
     ]
+
+
+def test_wait_for_sums_that_name_no_relay_is_not_put_on_the_owner():
+    leader_spans = [("collect", 5, 13.5, 19), ("optimize", 5, 19, 20)]
+    profile = profile_step(leader_spans, *create_site(WORKER_SPANS))
+    assert describe_bottlenecks(profile) == [
+        "The longest phase is collecting the sums: 50% of 10 s"
+    ]
+
+
+@pytest.mark.parametrize(("condition", "phase"), [("verification", "verify"), ("save", "save")])
+def test_wait_of_the_next_plan_is_named_and_explains_the_rest_of_the_step(condition, phase):
+    waits = [
+        ("wait", 5, 8, 10, "save"),
+        ("wait", 6, 10, 16, "owners"),
+        ("wait", 6, 16, 20, condition),
+    ]
+    profile = profile_step(LEADER_SPANS + waits, *create_site(WORKER_SPANS))
+    assert get_seconds(profile) == DATA_PATH | {phase: 4}
+    assert profile.waits == (PlanWait(condition, 1, 4), PlanWait("owners", 0, 6))
+    assert describe_bottlenecks(profile)[1].startswith(
+        f"100% of the plans waited last for the {condition}"
+    )
+
+
+@pytest.mark.parametrize(
+    ("long_versions", "omitted_versions"),
+    [({0}, {0}), ({30}, {30}), ({5, 50}, {5, 50}), ({30, 40}, set()), (range(30, 60), set())],
+)
+def test_a_stall_is_sampled_only_if_it_recurs(long_versions, omitted_versions):
+    starts = [0, *accumulate(30 if version in long_versions else 1 for version in range(60))]
+    spans = [("step", version, *times, "") for version, times in enumerate(pairwise(starts))]
+    versions = {step.version for step in select_steps(spans, 0, now=10**4)}
+    assert set(range(60)) - versions == omitted_versions

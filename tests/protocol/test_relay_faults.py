@@ -151,12 +151,15 @@ def test_an_attempt_on_a_wrong_parent_starts_no_correction():
     assert count_recoveries(finish_simulation(simulation), "corrections") == 1
 
 
-def test_a_relay_that_is_late_within_its_deadline_is_named_in_the_spans(monkeypatch):
+@pytest.mark.parametrize(
+    "names", [["relay-1"], ["relay-1", "relay-2"], ["relay-0", "relay-1", "relay-3"]]
+)
+def test_a_relay_that_is_late_within_its_deadline_is_named_in_the_spans(monkeypatch, names):
     simulation, seconds = Simulation(replace(WITH_RELAYS, step_count=12)), Counter()
     draw_latency = simulation.draw_latency
 
     def add_delay(sender, *arguments):
-        return draw_latency(sender, *arguments) + 0.015 * (sender.name == "relay-1")
+        return draw_latency(sender, *arguments) + 0.015 * (sender.name in names)
 
     def add_span(phase, version, start, end, name):
         seconds[name] += end - start
@@ -165,4 +168,4 @@ def test_a_relay_that_is_late_within_its_deadline_is_named_in_the_spans(monkeypa
     monkeypatch.setattr(routes, "record_span", add_span)
     finish_simulation(simulation)
     assert list_events(simulation, "probation") == []
-    assert seconds["relay-1"] > 0.8 * seconds.total()
+    assert min(seconds[name] for name in names) > max(0.8 * seconds.total() / len(names), 0.1)

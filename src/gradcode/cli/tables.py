@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from gradcode.common.formatting import format_bytes, format_duration, format_number, format_time
+from gradcode.monitoring.outcome import describe_deadline
 from gradcode.monitoring.profile import describe_bottlenecks
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.records import VersionRecord
@@ -66,8 +67,10 @@ def _list_status_rows(status: ClusterStatus) -> list[tuple[str, str]]:
     }
     rows |= {name: format_number(value) for name, value in numbers.items() if value is not None}
     if job is not None and job.state == "running":
-        times = {"projected finish": status.projected_finish, "deadline": job.deadline}
-        rows |= {name: format_time(value) for name, value in times.items() if value is not None}
+        if status.projected_finish is not None:
+            rows["projected finish"] = format_time(status.projected_finish)
+        if job.deadline is not None:
+            rows["deadline"] = describe_deadline(job)
         if status.is_deadline_at_risk:
             rows["deadline"] += " (missed at the latest rate)"
     for role in ("worker", "relay"):

@@ -1,7 +1,7 @@
 """Human-readable quantities."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from datetime import UTC, datetime
 
 from gradcode.redaction import escape_surrogates
@@ -42,7 +42,12 @@ def format_time(unix_time: float | None) -> str:
 
 def format_names(names: Collection[str], max_count: int = 8) -> str:
     """Return the first max_count names, with worker-2 before worker-10, and count the others."""
-    shown = sorted(names, key=lambda name: (len(name), name))[:max_count]
+    return join_names(sorted(names, key=lambda name: (len(name), name)), max_count)
+
+
+def join_names(names: Sequence[str], max_count: int = 8) -> str:
+    """Return the first max_count names in their order, and count the others."""
+    shown = names[:max_count]
     remainder = f" and {len(names) - len(shown):,} more" if len(names) > len(shown) else ""
     return ", ".join(shown) + remainder
 

@@ -65,6 +65,9 @@ class Timeline:
             if event.kind in INCIDENT_KINDS and self._count_incident(event) > 1:
                 continue
             self._events[event.kind].append((self._event_counts.total(), event))
+        for node in entry.nodes:
+            if node.shard_seconds and (incident := self._incidents.get((node.name, "slow"))):
+                incident.shard_seconds = max(incident.shard_seconds or 0, node.shard_seconds)
 
     def _update_profile(self, profile: StepProfile) -> None:
         """Totals are cumulative, so dropping one merges its two ranges of versions."""
@@ -86,8 +89,9 @@ class Timeline:
     def _count_incident(self, event: Event) -> int:
         name, _, reason = event.message.partition(" ")
         key = name.rstrip(":"), event.kind
-        count = self._incidents.pop(key).count + 1 if key in self._incidents else 1
-        self._incidents[key] = Incident(*key, count, event.version, reason)
+        known = self._incidents.pop(key, None) or Incident(*key, 0, 0, "")
+        count = known.count + 1
+        self._incidents[key] = Incident(*key, count, event.version, reason, known.shard_seconds)
         if len(self._incidents) > MAX_INCIDENT_COUNT:
             self._incidents.popitem(last=False)
         return count

@@ -107,14 +107,15 @@ def find_critical_path(
             attribution.assign_extent(phase, extent)
     late_relays = []
     for _, span in own_spans:
-        if span.phase == "term":  # The leader has awaited only the relay span.detail.
+        if span.phase == "term":  # The leader has awaited the relay span.detail.
             name = span.detail.removesuffix(HOSTED_RELAY_SUFFIX)
-            attribution.assign_times("collect", "", [(span.start, span.end)])
             late_relays.append(PathSegment("collect", name, span.end - span.start))
     for phase in COORDINATOR_PATH:
         for name, span in sorted(own_spans, key=lambda item: -item[1].end):
             if span.phase == phase:
-                attribution.assign_times(phase, name, [(span.start, span.end)])
+                # An owner that collects is waiting for relays, so it does not hold up the step.
+                holder = "" if phase == "collect" else name
+                attribution.assign_times(phase, holder, [(span.start, span.end)])
     attribution.assign_blocked_times("save", spans)
     for extent in _list_audit_extents(machines, step):
         attribution.assign_extent("audit", extent)

@@ -6,10 +6,11 @@ from typing import Literal
 
 from msgspec import Struct
 
-from gradcode.common.formatting import format_duration, format_names
+from gradcode.common.formatting import format_duration, format_names, format_time, join_names
 from gradcode.monitoring.history import History, list_resume_times
 from gradcode.monitoring.observer import describe_coordinator_fault
 from gradcode.protocol.leader.pipeline import OUTAGE_PREFIX
+from gradcode.schema.records import JobRecord
 from gradcode.schema.status import ClusterStatus
 
 Decision = Literal["ship", "unchecked", "hold"]
@@ -53,6 +54,15 @@ def assess_outcome(status: ClusterStatus) -> Outcome | None:
         return Outcome("unchecked", f"The job finished {progress}; {verdict.reason}.")
     decision: Decision = "ship" if verdict.result == "passed" else "hold"
     return Outcome(decision, f"The quality gate {verdict.result}: {verdict.reason}.")
+
+
+def describe_deadline(job: JobRecord) -> str:
+    """Return training.deadline, and the earlier time at which training stops."""
+    assert job.deadline is not None
+    if job.export_deadline is None:  # Of a job that an early release has stored.
+        return format_time(job.deadline)
+    stop = f"training stops by {format_time(job.deadline)}, to leave time for the export"
+    return f"{format_time(job.export_deadline)}; {stop}"
 
 
 def _format_names(label: str, names: Sequence[str]) -> str:
@@ -132,6 +142,13 @@ def list_problems(status: ClusterStatus, history: History) -> list[str]:
     if count := history.totals["refused_steps"] - history.event_counts["rescalings"]:
         problems.append(f"Refused and repeated steps: {count:,}")
     for kind, phrase in INCIDENT_PHRASES.items():
-        if names := [item.name for item in status.incidents if item.kind == kind]:
-            problems.append(_format_names(f"{phrase} at some time", names))
+        if names := _rank_incidents(status, kind):
+            problems.append(f"{phrase} at some time ({len(names):,}): {join_names(names)}")
     return problems
+
+
+def _rank_incidents(status: ClusterStatus, kind: str) -> list[str]:
+    """Return the names with the slowest first, and else with the most events first."""
+    incidents = [item for item in status.incidents if item.kind == kind]
+    incidents.sort(key=lambda i: (-(i.shard_seconds or inf), -i.count, len(i.name), i.name))
+    return [item.name for item in incidents]

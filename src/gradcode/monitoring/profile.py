@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
+from math import inf
 from typing import NamedTuple
 
 from gradcode.common.formatting import format_duration, format_names
@@ -39,6 +40,8 @@ HOLDER_FRACTION = 2 / 3  # Of a phase's time, for a site or a coordinator to be 
 LATE_FRACTION = 0.1  # Of the steps' time, for a late machine to be named.
 # A slowdown is shown if it has lasted for this fraction of the sampled steps, or for this time.
 LASTING_FRACTION, LASTING_SECONDS = 1 / 3, 120.0
+# An isolated stall is this many times as long as each of that many steps on either side.
+STALL_FACTOR, NEIGHBOR_COUNT = 3, 20
 
 
 class PhaseShare(NamedTuple):
@@ -50,11 +53,23 @@ class PhaseShare(NamedTuple):
 
 
 def select_steps(spans: Iterable[Span], since: float, now: float) -> list[ReportedSpan]:
-    """Return the steps that began at or after since, and whose audits have had time to end."""
-    steps = [ReportedSpan(*span) for span in spans if span[0] == "step" and span[2] >= since]
-    if steps and now - steps[-1].end < steps[-1].busy_seconds / 2:
-        steps.pop()
-    return steps
+    """Return the steps that began at or after since, and whose audits have had time to end.
+
+    An isolated stall is left out, since it would outweigh the steps that are typical of the job.
+    """
+    steps = [ReportedSpan(*span) for span in spans if span[0] == "step"]
+    is_last_recent = bool(steps) and now - steps[-1].end < steps[-1].busy_seconds / 2
+    return [
+        step
+        for index, step in enumerate(steps[: len(steps) - is_last_recent])
+        if step.start >= since and not _is_isolated_stall(steps, index)
+    ]
+
+
+def _is_isolated_stall(steps: Sequence[ReportedSpan], index: int) -> bool:
+    others = *steps[max(index - NEIGHBOR_COUNT, 0) : index], *steps[index + 1 :][:NEIGHBOR_COUNT]
+    longest_seconds = max((step.busy_seconds for step in others), default=inf)
+    return steps[index].busy_seconds > STALL_FACTOR * longest_seconds
 
 
 def compute_profile(trace: ClusterTrace, steps: Sequence[ReportedSpan]) -> StepProfile:

@@ -16,8 +16,9 @@ from gradcode.monitoring import charts
 from gradcode.monitoring.history import History, list_resume_times
 from gradcode.monitoring.local_progress import LocalProgress
 from gradcode.monitoring.observer import describe_coordinator_fault
-from gradcode.monitoring.outcome import Outcome, assess_outcome, list_problems
+from gradcode.monitoring.outcome import Outcome, assess_outcome, describe_deadline, list_problems
 from gradcode.monitoring.profile import (
+    compute_machine_delays,
     describe_bottlenecks,
     describe_slowdown,
     get_phase_index,
@@ -51,6 +52,7 @@ def load_template(name: str) -> jinja2.Template:
         duration=formatting.format_duration,
         time=formatting.format_time,
         bytes=formatting.format_bytes,
+        deadline=describe_deadline,
         fault=describe_coordinator_fault,
     )
     environment.globals.update(
@@ -122,6 +124,7 @@ def render_page(
         is_recent=is_recent,
         profile=profile,
         slowdowns=slowdowns,
+        has_slow_nodes=bool(slowdowns or compute_machine_delays(profile)),
         machine_bits=measured_history.get_maximum("machine_bits_max"),
         status=status,
         job=job,

@@ -52,6 +52,8 @@ class Incident(Struct):
     count: int
     last_version: int
     last_reason: str
+    # Of "slow": the longest recorded time of a shard. None if the worker finished none.
+    shard_seconds: float | None = None
 
 
 class ClusterStatus(Struct):

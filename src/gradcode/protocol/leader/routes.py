@@ -10,6 +10,7 @@ from gradcode.common.spans import record_span
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.fleet import Member
+from gradcode.protocol.leader.late_relays import find_late_relays
 from gradcode.protocol.leader.placement import Bundle, Lane, assign_relays
 from gradcode.protocol.messages import (
     HOSTED_RELAY_SUFFIX,
@@ -175,12 +176,9 @@ class Routes:
             self._penalize_slow_owners()
 
     def record_last_relay(self) -> None:
-        """Record the time for which the terms of only one of a lane's relays were missing."""
-        times = sorted(self._term_times.items(), key=lambda item: item[1])
-        if len(times) > 1:
-            (_, start), ((lane, name), end) = times[-2:]
-            if end > start and name != LEADER and len(self.lanes[lane].relays) > 1:
-                record_span("term", self._attempt.version, start, end, name)
+        """Record a `term` span for each relay that came after the others of its lane."""
+        for name, start, end in find_late_relays(self._term_times):
+            record_span("term", self._attempt.version, start, end, name)
 
     def _penalize_slow_owners(self) -> None:
         """A follower that is slow in every step never misses a deadline, which follows the step."""
