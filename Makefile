@@ -48,13 +48,16 @@ test-minimum:
 	$(MINIMUM_VENV)/bin/pytest --numprocesses=$$(nproc) --maxprocesses=8 --dist=loadfile $(MINIMUM_TESTS)
 	$(MINIMUM_VENV)/bin/pytest -m long tests/storage/test_etcd.py
 
+# In both searches, seeds from 4000000 have waves of joins and leaves.
 simulate: install
 	PYTHONPATH=tests $(BIN)/python -m simulation 0 3000
+	PYTHONPATH=tests $(BIN)/python -m simulation 4000000 300
 
 # Seeds from 2000000 regroup.
 search-forgery: install
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 0 20000
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 2000000 1000
+	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 4000000 300
 
 check-promises: install
 	PYTHONPATH=tests $(BIN)/python -m promises

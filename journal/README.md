@@ -70,6 +70,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Finer scales for a useless bound](design/scale-refinement.md)
 - [The DIANA reference](design/diana-reference.md)
 - [The first step after the loss of a site](design/site-loss.md)
+- [One rule for the start, a loss and an arrival](design/replanning.md)
 - [Relays on the worker machines](design/hosted-relays.md)
 - [The stand-in on one machine](design/stand-in.md)
 
@@ -667,6 +668,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 
 #### Protocol
 
+- [An attempt keeps the fleet that it was planned for](bugs/protocol/attempt-keeps-a-departed-fleet.md)
 - [A fast minority made the leader recompute every shard of a DIANA job](bugs/protocol/refinements-repeat-the-leaders-recomputation.md)
 - [The last liar on a shard was not judged](bugs/protocol/last-liar-is-not-judged.md)
 - [H12a: an outage penalizes workers if the leader has cached their batch](bugs/protocol/h12a-outage-penalizes-workers.md)

@@ -93,7 +93,7 @@ def test_tiles_of_a_resumed_run_cover_the_versions_of_its_summary(tmp_path):
 
 def test_wait_for_workers_does_not_call_the_expected_count_the_size_of_the_fleet():
     pipeline = SimpleNamespace(saved=SimpleNamespace(state=SimpleNamespace(version=0)))
-    pipeline.is_started, pipeline.expected_worker_count = False, JOB.expected_worker_count
+    pipeline.is_started, pipeline.wait_reason, pipeline.record = False, None, JOB
     fleet = SimpleNamespace(workers={}, list_compatible_workers=lambda: "abc")
     assert describe_activity(pipeline, fleet)[0] == (
         "waiting for workers: 3 have joined; the job starts with 16, or once no more arrive"

@@ -117,6 +117,16 @@ def test_stalled_first_step_is_not_shown_as_a_wait_for_workers():
     assert (shown.activity, shown.stalled_seconds) == ("computing", 30)
 
 
+def test_reason_of_a_stall_is_shown_as_an_earlier_one_once_the_step_runs():
+    observer = JobObserver(Timeline(), 0)
+    status = create_live_status(0, waiting=True, activity="group 0 has 0 workers")
+    for now in (0, 20):
+        observer.observe_status(status, [], now)
+    observer.observe_status(status := create_live_status(0), [], 30)
+    activity = observer.extend_status(status, 30).activity
+    assert activity == "computing (earlier: group 0 has 0 workers)"
+
+
 def test_coordinator_fault_is_recorded_once_and_only_if_it_lasts():
     entries, observer = [], JobObserver(Timeline(), 0)
     states = "FUFFUUUUUUUUUUUF"

@@ -15,7 +15,6 @@ from simulation.schedule import Fault, Schedule
 
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
-from gradcode.protocol.leader import core
 from gradcode.protocol.messages import Probe
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.testing.faults import Lie
@@ -125,15 +124,14 @@ def test_bundle_of_several_groups_of_shards_has_the_exact_sum_and_exposes_a_liar
     assert get_excluded_names(finish_simulation(simulation)) == {"worker-1"}
 
 
-def test_large_job_starts_without_its_last_workers_and_keeps_their_groups(monkeypatch):
-    monkeypatch.setattr(core, "MIN_SLOW_LOAD_PARAMETER_COUNT", 0)
+def test_job_starts_without_its_last_workers_and_keeps_their_groups():
     schedule = replace(SMALL_FLEET, group_size=24, site_count=3, shard_seconds=0.1)
     simulation = Simulation(schedule)
     started_at = simulation.clock.now
     for name in ("worker-0", "worker-3"):
         simulation.clients[name].filters.append(lambda message: isinstance(message, Probe))
     simulation.run_until_saved(1)
-    assert simulation.clock.now - started_at < core.NEW_JOB_QUIET_SECONDS
+    assert simulation.clock.now - started_at < 5
     groups = simulation.leader.core.pipeline.steps[-1].attempt.placement.groups
     assert [len(group) for group in groups] == [14, 16, 16]
     assert [len({member.identity.site for member in group}) for group in groups] == [1, 1, 1]

@@ -7,7 +7,6 @@ from protocol.protocol_fixtures import ONE_GROUP
 from simulation.cluster import Simulation
 
 from gradcode.nodes.coordinator.leader import Leader
-from gradcode.protocol.leader.core import NEW_JOB_QUIET_SECONDS
 
 
 def test_restart_waits_neither_for_departed_workers_nor_for_stragglers():
@@ -24,5 +23,5 @@ def test_restart_waits_neither_for_departed_workers_nor_for_stragglers():
         side_effect=lambda is_takeover: setattr(leader, "_core", after.leader.core)
     )
     asyncio.run(Leader.reduce_rate(leader, before.leader.control.latest.job, before.spec, 1))
-    after.run_for_seconds(NEW_JOB_QUIET_SECONDS / 2)
+    after.run_for_seconds(5)
     assert after.history.commits

@@ -15,7 +15,7 @@ from protocol.protocol_fixtures import (
 from simulation.cluster import Simulation
 from simulation.schedule import Fault, Schedule
 
-from gradcode.protocol.leader.core import NEW_JOB_QUIET_SECONDS, TAKEOVER_QUIET_SECONDS
+from gradcode.protocol.leader.replanner import NEW_JOB_STEADY_SECONDS, TAKEOVER_STEADY_SECONDS
 from gradcode.protocol.messages import (
     LEADER,
     ErrorReport,
@@ -36,11 +36,11 @@ def test_a_reconnecting_worker_does_not_delay_the_first_step_of_a_term():
 
     def reconnect_repeatedly():
         worker.reconnect()
-        simulation.clock.call_later(TAKEOVER_QUIET_SECONDS / 2, reconnect_repeatedly)
+        simulation.clock.call_later(TAKEOVER_STEADY_SECONDS / 2, reconnect_repeatedly)
 
     simulation.run_until(lambda: len(simulation.leaders) == 2)
     reconnect_repeatedly()
-    deadline = simulation.clock.now + 5 * TAKEOVER_QUIET_SECONDS
+    deadline = simulation.clock.now + 5 * TAKEOVER_STEADY_SECONDS
     simulation.run_until(lambda: simulation.clock.now > deadline)
     assert simulation.leader.core.pipeline.is_started
     finish_simulation(simulation)
@@ -99,7 +99,7 @@ def test_a_fleet_that_is_one_short_starts_although_workers_keep_being_replaced()
 
     repeat_call(simulation, 5, replace_worker)
     simulation.run_until_saved(1)
-    assert simulation.clock.now - started_at < NEW_JOB_QUIET_SECONDS + 5
+    assert simulation.clock.now - started_at < NEW_JOB_STEADY_SECONDS + 5
     finish_simulation(simulation)
 
 

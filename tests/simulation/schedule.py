@@ -48,6 +48,7 @@ WITHHELD_TYPES = {
 FOLLOWER_ALIASES = ("follower-0", "follower-1")
 BUDGETS_AND_PRIMES = ((8.5, 251), (8.5, 251), (4, 61), (4.5, 61), (6, 61), (13, 4093), (24, 251))
 FIRST_METADATA_SEED = 1_000_000  # From this seed on, a job has gradient metadata.
+FIRST_CHURN_SEED = 4_000_000  # From this seed on, much of the fleet leaves and joins.
 MERGED_SHARE = 0.25  # Of the schedules.
 # Idle; twice with a sum beyond the prime's range; beyond the range of a quantized value.
 AMPLITUDES = (0.0, 12.0, 40.0, 3000.0)
@@ -116,6 +117,7 @@ class Schedule:
         code = choose_code(JobConfig(coding=self.coding, compression=self.compression))
         regions = [Region(f"region-{i}", SEGMENT_LENGTH) for i in range(self.segment_count)]
         has_metadata = self.seed >= FIRST_METADATA_SEED
+        has_metadata &= self.seed < FIRST_CHURN_SEED or self.seed % 4 == 0
         inputs = JobInputs("", tuple(regions), "", has_gradient_metadata=has_metadata)
         # Framing and control traffic, which do not shrink with the model, come on top.
         message_bits = self.compression.bit_budget * inputs.parameter_count
@@ -260,6 +262,8 @@ def _draw_behavior(schedule: Schedule, random: Random) -> Lie | Collude | Stop |
 def draw_schedule(seed: int) -> Schedule:
     random = Random(seed)
     schedule = draw_job(seed, random)
+    if seed >= FIRST_CHURN_SEED:
+        schedule = _enlarge_job(schedule, random)
     faults = tuple(_draw_fault(schedule, random) for _ in range(random.choice((0, 1, 2, 4, 8))))
     behavior_count = random.choice((0, 1, 1, 2, 3))
     schedule = replace(
@@ -269,7 +273,41 @@ def draw_schedule(seed: int) -> Schedule:
         liar_compute_factor=random.choice((1, 1, 0.01)),
     )
     schedule = _draw_follower_faults(schedule, random)
-    return _draw_merges(schedule, random) if random.random() < MERGED_SHARE else schedule
+    schedule = _draw_merges(schedule, random) if random.random() < MERGED_SHARE else schedule
+    return _draw_churn(schedule, random) if seed >= FIRST_CHURN_SEED else schedule
+
+
+def _enlarge_job(schedule: Schedule, random: Random) -> Schedule:
+    """Select a job for which the leader is much slower than the fleet, so that replans pay."""
+    return replace(
+        schedule,
+        coding=msgspec.structs.replace(schedule.coding, trusted_audits=random.random() < 0.1),
+        group_count=random.choice((2, 3, 3, 4)),
+        group_size=max(schedule.group_size, random.choice((8, 12))),
+        shards_per_group=random.choice((4, 8)),
+        audit_thread_count=1,
+        absent_worker_count=random.choice((0, 0, 2, 20)),
+    )
+
+
+def _draw_churn(schedule: Schedule, random: Random) -> Schedule:
+    """Add waves in which a site, the liars or a random share leave, and others join."""
+    names, faults = schedule.worker_names, []
+    liar_names = [n for b in schedule.behaviors for n in b.get_names() or () if n in names]
+    for _ in range(random.choice((1, 2, 4, 12))):
+        share = random.choice((0.3, 0.6, 0.9, 1))
+        chosen = random.sample(names, round(share * len(names)))
+        victims = random.choice((chosen, chosen, names[:: max(schedule.site_count, 2)], liar_names))
+        fault = replace(
+            _draw_fault(schedule, random),
+            kind=random.choice(("leave", "drain", "crash", "crash", "disconnect", "pause")),
+            names=tuple(victims),
+        )
+        faults.append(fault)
+        if fault.kind in ("leave", "drain") and random.random() < 0.7:
+            seconds = fault.delay_seconds + schedule.shard_seconds * random.choice((0, 2, 20))
+            faults.append(replace(fault, kind="join", delay_seconds=seconds))
+    return replace(schedule, faults=(*schedule.faults, *faults))
 
 
 def _draw_merges(schedule: Schedule, random: Random) -> Schedule:

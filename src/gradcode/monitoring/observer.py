@@ -110,8 +110,8 @@ class JobObserver:
         status.job_profile = self._job_profile
         status.recent_profile = add_profiles(self._recent_profiles)
         if self._stall and status.saved_version == self._version:
-            if self._stall[0] and not status.waiting:  # A retry does not end the wait.
-                status.activity = self._stall[1]
+            if self._stall[0] and not status.waiting:  # This may be a retry that fails too.
+                status.activity += f" (earlier: {self._stall[1]})"
             status.stalled_seconds, status.waiting = self._measure_stall(now), True
             status.steps_per_hour, status.projected_finish = 0.0, None
         return status

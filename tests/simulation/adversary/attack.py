@@ -5,8 +5,8 @@ from random import Random
 from typing import Literal
 
 from gradcode.schema.config import CodingConfig, CompressionConfig
-from simulation.adversary.tactics import ATTACKS, Tactic, mutate_tactic
-from simulation.schedule import AMPLITUDES, Schedule
+from simulation.adversary.tactics import ATTACKS, Tactic, Trigger, mutate_tactic
+from simulation.schedule import AMPLITUDES, FIRST_CHURN_SEED, Schedule
 
 # The number and the size of the groups, and the weight of each fleet in a draw.
 FLEET_WEIGHTS = {
@@ -61,6 +61,10 @@ class Attack:
     # If positive, its nodes ignore their dismissal, and repeat this many of their earlier frames of
     # each message type in each shard's duration, until the job ends.
     replayed_frame_count: int = 0
+    # At each of these events of every attempt, until `seconds`, the colluders and this share of
+    # the honest workers leave and return.
+    churn_triggers: tuple[Trigger, ...] = ()
+    churned_share: float = 0.0
 
 
 def draw_schedule(seed: int, random: Random, max_colluders: int) -> Schedule:
@@ -108,9 +112,28 @@ def draw_schedule(seed: int, random: Random, max_colluders: int) -> Schedule:
 def draw_attack(seed: int, colluder_count: int = 10, max_colluders: int = 10) -> Attack:
     """The two counts do not change any other draw."""
     attack = _draw_coalition(seed, colluder_count, max_colluders)
+    if seed >= FIRST_CHURN_SEED:
+        return _add_churn(attack, Random(-seed))
     if seed >= FIRST_REGROUPING_SEED:
         attack = _add_regrouping(attack, random := Random(-seed))
     return _add_growth(attack, random) if seed >= FIRST_GROWTH_SEED else attack
+
+
+def _add_churn(attack: Attack, random: Random) -> Attack:
+    """Let the adversary try to cause replans, in a job for which the leader alone is slow."""
+    schedule = replace(
+        attack.schedule,
+        group_count=random.choice((2, 3, 4)),
+        group_size=random.choice((8, 12)),
+        shards_per_group=random.choice((4, 8)),
+        audit_thread_count=1,
+    )
+    return replace(
+        attack,
+        schedule=schedule,
+        churn_triggers=tuple(random.sample(("plan", "encode", "key", "lie", "trace"), 2)),
+        churned_share=random.choice((0, 0, 0.3, 0.8)),
+    )
 
 
 def _add_growth(attack: Attack, random: Random) -> Attack:

@@ -45,6 +45,7 @@ class ForgerySimulation(Simulation):
         self._attack_random = Random(attack.schedule.seed)
         self._attempt_count = 0
         self._departing_names: list[str] = []
+        self._churned: set[tuple[int, Trigger]] = set()  # By the id of the plot.
         self._arrival_count = attack.arrival_count
         self._cut_until: dict[str, float] = {}  # The frames from and to these nodes are delayed.
         self._rules = {rule.message_type: rule for rule in attack.delay_rules}
@@ -212,7 +213,21 @@ class ForgerySimulation(Simulation):
             if plot := self.coalition.plots.get(step.step_id):
                 self._trigger(plot, trigger)
 
+    def _churn_fleet(self) -> None:
+        random, share = self._attack_random, self.attack.churned_share
+        names = [
+            n for n in self.schedule.worker_names if self.is_corrupt(n) or random.random() < share
+        ]
+        seconds = self.schedule.shard_seconds * random.choice((0.5, 2, 10))
+        self.inject_fault(
+            Fault(random.choice(("disconnect", "crash")), 0, "plan", tuple(names), seconds)
+        )
+
     def _trigger(self, plot: Plot, trigger: Trigger) -> None:
+        is_due = trigger in self.attack.churn_triggers and self.clock.now < self._attack_end_at
+        if is_due and (id(plot), trigger) not in self._churned:
+            self._churned.add((id(plot), trigger))
+            self._churn_fleet()
         if plot.tactic.trigger == trigger and plot.tactic.interruption and not plot.is_interrupted:
             plot.is_interrupted, schedule = True, self.schedule
             scale = self._attack_random.choice((0, schedule.write_seconds, schedule.shard_seconds))

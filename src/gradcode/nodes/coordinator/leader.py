@@ -237,15 +237,12 @@ class Leader:
         async with self._job_lock:
             if self._core is None or self.control.latest.job != job:
                 return  # If the job still runs, its validation is decided again.
-            worker_count = self._core.count_awaited_workers()
             self._core.pipeline.end_job("running", "")
             await self._await_job_end(self._core)
             if (latest := self.control.latest.job) and latest.state == "running":
                 job = replace(latest, spec=spec, validated_version=validated_version)
                 await self._update_control(job=job)
                 await self._start_job(is_takeover=False)
-                if self._core:
-                    self._core.pipeline.expected_worker_count = worker_count
 
     def _switch_to_float32(self, spec: JobSpec) -> JobSpec:
         """No core runs a forecaster's job of 0.2.0 or earlier before its record has the switch."""

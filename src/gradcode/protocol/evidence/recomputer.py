@@ -60,8 +60,12 @@ class Recomputer:
 
     def count_shards(self, step_seconds: float, worker_shard_seconds: float) -> int:
         """Return how many shards can be recomputed and kept while a step is collected."""
-        seconds = self._shard_seconds.seconds or worker_shard_seconds
-        return min(int(self._thread_count * step_seconds / seconds), self._max_cached_count)
+        count = int(step_seconds / self.estimate_shard_interval(worker_shard_seconds))
+        return min(count, self._max_cached_count)
+
+    def estimate_shard_interval(self, worker_shard_seconds: float) -> float:
+        """Return the seconds between two results while every thread is busy."""
+        return (self._shard_seconds.seconds or worker_shard_seconds) / self._thread_count
 
     def get_results(
         self,

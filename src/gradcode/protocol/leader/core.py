@@ -77,10 +77,6 @@ from gradcode.schema.task import FloatArray
 from gradcode.training.chain import Checkpoint
 from gradcode.training.shard import JobResources
 
-# How long the first step waits for the fleet to grow while fewer than expected have joined.
-NEW_JOB_QUIET_SECONDS, TAKEOVER_QUIET_SECONDS = 10.0, 0.3
-# A few machines take seconds longer than the rest to load a large model. They join a later step.
-MIN_SLOW_LOAD_PARAMETER_COUNT, MIN_LOADED_FRACTION = 16_000_000, 0.95
 DIRECTORY_INTERVAL_SECONDS = 1.0
 MIN_VERSIONS_FOR_PROJECTION = 5
 MAX_DETAIL_LENGTH = 2000
@@ -139,19 +135,15 @@ class LeaderCore:
         parts = (self.fleet, self._scheduler, self._recomputer, self._disputes)
         services = Services(environment, start.job, name, *parts)
         self.pipeline = Pipeline(
-            services, control, events.add_event, term, start.saved, start.notes
+            services, control, events.add_event, term, start.saved, start.notes, start.is_takeover
         )
-        if start.is_takeover:
-            self.pipeline.planner.took_over_at = environment.get_time()
         self._relay = RelayCore(
             environment, start.job.spec, self._list_workers, self._get_reference
         )
         self._saved_weights = WeightSource(environment, start.saved)
         self._machines = Machines(start.job.machine)
-        self._is_takeover = start.is_takeover
-        self._fleet_size = 0  # The most joins and passed join tests so far, and since when.
-        self._grown_at = self._ticked_at = self._resumed_at = environment.get_time()
-        self._next_directory_at = 0.0
+        self._ticked_at = self._resumed_at = environment.get_time()
+        self._next_directory_at = inf if start.is_takeover else 0.0
         self._has_warned_of_deadline = False
 
     @property
@@ -164,12 +156,6 @@ class LeaderCore:
         return self.pipeline.owner.updates.get_blob(digest) or self.pipeline.weights.get_blob(
             digest
         )
-
-    def count_awaited_workers(self) -> int:
-        """Return for how many workers a restart of the job waits: all but the stragglers."""
-        count = sum(self.fleet.is_reachable(m.name) for m in self.fleet.list_compatible_workers())
-        count -= self._job.spec.config.coding.max_stragglers
-        return min(max(count, self._job.spec.min_group_size), self.pipeline.expected_worker_count)
 
     def handle_join(self, identity: Identity, address: RelayAddress | None = None) -> None:
         """Admit a worker, or a relay with its address."""
@@ -234,8 +220,9 @@ class LeaderCore:
 
     def handle_tick(self) -> None:
         now, pipeline, timings = self._environment.get_time(), self.pipeline, self.fleet.timings
-        if not pipeline.is_started:
-            self._check_start(now)
+        if not pipeline.is_started and now >= self._next_directory_at:
+            self._next_directory_at = now + DIRECTORY_INTERVAL_SECONDS
+            pipeline.planner.send_site_directories()
         self._check_deadline()
         for event in self.fleet.take_due_events(inf if pipeline.is_ending else now):
             self._events.add_event(event.kind, event.version, event.message)
@@ -405,30 +392,6 @@ class LeaderCore:
             step.remove_worker(name)
         self._scheduler.remove_worker(name)
         self.fleet.remove_member(name, state, detail)
-
-    def _check_start(self, now: float) -> None:
-        """Only growth postpones the start, so churn cannot."""
-        fleet, pipeline = self.fleet, self.pipeline
-        known_count = len(fleet.list_compatible_workers())
-        if self._is_takeover:  # These will not answer.
-            lost = filter(None, map(fleet.workers.get, fleet.unreachable_names))
-            known_count += sum(not member.is_compatible for member in lost)
-        if known_count + len(fleet.workers) > self._fleet_size:
-            self._fleet_size, self._grown_at = known_count + len(fleet.workers), now
-        quiet_seconds = TAKEOVER_QUIET_SECONDS if self._is_takeover else NEW_JOB_QUIET_SECONDS
-        quiet_seconds *= 3 if known_count < len(fleet.workers) else 1
-        expected_count = pipeline.expected_worker_count
-        is_large = self._job.spec.inputs.parameter_count >= MIN_SLOW_LOAD_PARAMETER_COUNT
-        is_complete = known_count >= expected_count or (
-            is_large
-            and not self._is_takeover
-            and len(fleet.workers) >= expected_count
-            and known_count >= MIN_LOADED_FRACTION * len(fleet.workers)
-        )
-        pipeline.is_started = is_complete or now - self._grown_at > quiet_seconds
-        if now >= self._next_directory_at and not self._is_takeover:
-            self._next_directory_at = now + DIRECTORY_INTERVAL_SECONDS
-            pipeline.planner.send_site_directories()
 
     def _handle_probe(self, member: Member, probe: Probe) -> None:
         pipeline, record = self.pipeline, self.pipeline.record

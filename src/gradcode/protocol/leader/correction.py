@@ -10,7 +10,7 @@ from collections import Counter, deque
 from gradcode.protocol.evidence.proofs import SentPart, is_statement_signed
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.attempt import Attempt
-from gradcode.protocol.leader.placement import Bundle
+from gradcode.protocol.leader.placement import Bundle, Lane
 from gradcode.protocol.leader.routes import Routes
 from gradcode.protocol.leader.senders import Senders, Upload
 from gradcode.protocol.messages import (
@@ -52,6 +52,12 @@ class Accusations:
         self._shared_quota = attempt.spec.config.coding.max_colluders
         self.traced_counts: Counter[Bundle] = Counter()
         self.awaited_replies: Counter[tuple[str, int]] = Counter()  # To traces, by relay and lane.
+
+    def send_trace(self, relay: str, lane: Lane, indexes: list[int], claims: Claims) -> None:
+        attempt, shards = self._attempt, [bundle.shards for bundle in lane.bundles]
+        expected = {i: claims.compute_rows(shards, attempt.slices[i]) for i in indexes}
+        attempt.environment.send(relay, Trace(attempt.step_id, lane.index, claims.key, expected))
+        self.awaited_replies[relay, lane.index] += 1
 
     def accept_reply(self, relay: str, message: Accusation) -> dict[Bundle, set[str]]:
         """Accept one reply for each trace, also after its correction or its attempt has ended."""
@@ -139,6 +145,28 @@ class Accusations:
                 return None
             statements.append(signed)
         return statements
+
+
+class UncheckedTerms:
+    """The terms of a replanned attempt. Their relays keep the parts.
+
+    An attempt with the same parent and scales has the same true sums, so its claims trace them.
+    """
+
+    def __init__(self, attempt: Attempt, routes: Routes, accusations: Accusations) -> None:
+        self.step_id, self.context = attempt.step_id, attempt.plan.context
+        self._accusations = accusations
+        self._slices: dict[tuple[str, Lane], list[int]] = {}  # By relay and lane.
+        # Once a lane has lost a bundle, a former relay may hold its sum of the earlier bundles.
+        first_index = -1 if any(lane.is_supplied for lane in routes.lanes) else 0
+        for lane in filter(lambda lane: not lane.is_supplied, routes.lanes):
+            for index, route in enumerate(routes.routes):
+                for relay in route.sources[lane.index][first_index:]:
+                    self._slices.setdefault((relay, lane), []).append(index)
+
+    def send_traces(self, claims: Claims) -> None:
+        for (relay, lane), indexes in self._slices.items():
+            self._accusations.send_trace(relay, lane, indexes, claims)
 
 
 class Correction:
@@ -250,11 +278,8 @@ class Correction:
         self._set_deadline(attempt.timings.stall_seconds)
 
     def _send_trace(self, relay: str, lane: int, indexes: list[int]) -> None:
-        attempt, shards = self._attempt, [b.shards for b in self._routes.lanes[lane].bundles]
-        expected = {i: self._claims.compute_rows(shards, attempt.slices[i]) for i in indexes}
-        attempt.environment.send(relay, Trace(attempt.step_id, lane, self._claims.key, expected))
+        self._accusations.send_trace(relay, self._routes.lanes[lane], indexes, self._claims)
         self._traced.add((relay, lane))
-        self._accusations.awaited_replies[relay, lane] += 1
 
     def _trace_terms(self) -> None:
         for (relay, lane), indexes in self._wrong_terms.items():

@@ -44,9 +44,9 @@ def describe_activity(pipeline: Pipeline, fleet: Fleet) -> tuple[str, bool]:
                 f"version {version} is waiting: {reporters[0].outage} ({reporters[0].name})",
                 True,
             )
-    if not pipeline.is_started:
+    if not (pipeline.is_started or pipeline.wait_reason):
         joined_count = len(fleet.list_compatible_workers())
-        expected_count = pipeline.expected_worker_count
+        expected_count = pipeline.record.expected_worker_count
         condition = f"the job starts with {expected_count}, or once no more arrive"
         return f"{JOIN_WAIT_PREFIX}: {joined_count} have joined; {condition}", True
     if pipeline.wait_reason:

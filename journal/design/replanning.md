@@ -1,0 +1,43 @@
+# One rule for the start, a loss and an arrival
+
+## The problem
+
+An attempt kept the fleet that it was planned for. A shard whose group had lost its workers went to the leader, which
+computes one at a time from 32M parameters. Each such shard counted as progress, so the stall timeout never fired.
+With 480 processes and 1.5 s a step, the loss of a follower's site cost 19 s, and that of 80 to 100% of the workers 51 to 70 s.
+Killing the leader too cost only 6 s, because that forces a new plan. After a load of over 30 s, the first three workers got all
+120 shards. One dead worker delayed a job's first version by 10 s.
+
+## The rule
+
+`leader/plan_rule.py` is pure, and `leader/replanner.py` measures its inputs. Both sides of the comparison are a `Workload`: the
+tasks of the busiest workers, the shards that only the leader can compute, and whether an upload remains.
+
+| Part | Why |
+| --- | --- |
+| A plan must save a step: the median one, but between a quarter and all of the plan's own time. | After a loss the median is far too short to cover the estimates' error. After an arrival it is far too long. |
+| Each further replan of a version must save twice as much, and there are at most six. | A third of the fleet that left with every plan caused four. |
+| A plan waits until the fleet's size has been steady for an eighth of the plan's time, at most 10 s. | Each replan costs a message of the bit budget, and often a move of the groups. Without the cap, false times in the join test would postpone the start. |
+| Only a size beyond the range seen so far, by 1/32, restarts that wait. | Churn and workers that reconnect stay within the range. |
+| The start is the case without an attempt. Its wait is at least 2 s, or 0.3 s after a failover, and none if at most `s` workers are absent and none is loading. | The first draw of the groups lasts for the job. This replaces timeouts of 10 and 30 s, a rule for the last 5% of a large model's workers, and one for rate reductions. |
+| The plan's estimate counts the messages that still fit in the budget, and the workers of usable home groups. | At 4.5 bits, a new attempt would leave every shard to the leader. |
+
+## Liars
+
+A replan is the first way to end an attempt whose sum is complete but unchecked. So the relays keep its parts. An attempt with the same
+parent and scales has the same true sums, and once its shards are verified, its key and fingerprints trace every relay of the
+replaced attempt. Tracing only if the two sums differ would need the old total, 400 MB at 200M, and a trace costs a relay about as much as
+its sum did.
+
+A false attestation in a replaced attempt stays unproven if no honest worker had signed that shard under the same key. It affects no sum.
+
+## What failed
+
+All figures here are from `simulation.fleet` with 480 workers, shards of 0.7 s and steps of 2.3 s.
+
+- **Deciding only for the oldest step.** It is simpler, since a child's new attempt waits for its parent anyway. But while the parent
+  ended, the child's hedges spent the survivors' second messages. The rule then rightly refused, and the loss of 80% took 155 s. Now
+  every unverified step is measured, before the hedges of that tick, and a step that waits for a steady fleet sends no hedge: 18 s,
+  where the 96 survivors need 11 s for any step.
+- **Keeping the sum, and regrouping only the signers,** was not built. It would spend no message, but 96 survivors cannot send two messages
+  for each of 120 bundles, and workers that join hold only the newest plan's parent. A new attempt is needed for both.
