@@ -3,6 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
+import pytest
 from protocol.protocol_fixtures import (
     ONE_GROUP,
     count_recoveries,
@@ -41,14 +42,19 @@ def test_the_leader_stands_in_for_a_majority_that_reports_a_false_outage():
     assert count_recoveries(finish_simulation(simulation), "supplied_bundles") > 0
 
 
-def test_a_slice_goes_to_the_leader_after_two_relays_have_withheld_it():
+@pytest.mark.parametrize(
+    ("message_types", "relay_count"), [(["Term"], 1), (["Term", "Backlog"], 2)]
+)
+def test_a_slice_goes_to_the_leader_after_at_most_two_relays_have_withheld_it(
+    message_types, relay_count
+):
     names = tuple(f"relay-{index}" for index in range(8))
-    fault = Fault("withhold", 2, "plan", names, message_type="Term")
-    simulation = Simulation(replace(ONE_GROUP, relay_count=8, step_count=2, faults=(fault,)))
+    faults = tuple(Fault("withhold", 2, "plan", names, message_type=t) for t in message_types)
+    simulation = Simulation(replace(ONE_GROUP, relay_count=8, step_count=2, faults=faults))
     frames = record_frames(simulation)
     assert list_refusals(finish_simulation(simulation)) == []
     orders = [frame for frame in select_frames(frames, SumOrder) if frame.message.version == 2]
-    assert len({frame.receiver for frame in orders}) == 2
+    assert len({frame.receiver for frame in orders}) == relay_count
 
 
 def test_relays_behind_a_firewall_lose_their_duty_and_no_worker_is_blamed():

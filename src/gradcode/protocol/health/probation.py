@@ -20,6 +20,7 @@ class Offense(Enum):
     OVERDUE_SUM = "its sums came after the deadline that the other relays set", 0.35
     SLOW_SUM = "its sums had to be ordered from another relay too", 0.5
     LATE_SUM = "a step waited for its sums", 1.0
+    WITHHELD_SUM = "it reported a complete sum, and its replacement's arrived first", 2.0
     ISOLATED_RELAY = "no other machine's message reached it; a firewall may block its port", 4.0
     LATE_UPDATE = "most workers did not get its slices of an update", 1.0
     LATE_OWNER = "a step waited for its slices", 2.0

@@ -38,6 +38,9 @@ class Watch:
     witness: str | None = None  # A relay that is not late, whose reply shows the round trip.
     replied_at: float = inf  # When the first relay of the lane answered.
     backlogs: dict[str, Backlog | None] = field(default_factory=dict)  # By the relays asked.
+    # By slice and relay: when the relay first reported that it lacks no bundle.
+    complete_at: dict[tuple[int, str], float] = field(default_factory=dict)
+    reordered: set[int] = field(default_factory=set)  # Withheld terms that were ordered again.
 
 
 def _are_few(bundles: list[Bundle], lane: Lane) -> bool:
@@ -58,9 +61,11 @@ class Hedger:
         self._watches: dict[tuple[int, int], Watch] = {}  # By lane and slice.
         self.cut_at: float | None = None  # When the last lane was first cut.
         self._own_done_at = inf
+        self._replying_relays: set[str] = set()
         self._unheld_counts: dict[str, int] = {}  # By owner, at the last tick.
 
     def handle_backlog(self, name: str, backlog: Backlog) -> None:
+        self._replying_relays.add(name)
         for watch in dict.fromkeys(self._watches.values()):
             if watch.lane.index != backlog.lane:
                 continue
@@ -86,6 +91,9 @@ class Hedger:
                 if had_median and now > self._get_deadline(watch):
                     self._penalize_overdue_term(watch, key[1])
                 watch.late.discard(key[1])
+                if key[1] in watch.reordered:
+                    watch.not_before = now  # The next withheld term need not wait for a round.
+                    routes.end_overtaken_merges(key[1])
                 watch.cohort.record_finish(now)
                 if not (had_median or routes.epoch) and watch.cohort.median_seconds is not None:
                     started_at = max(watch.cohort.started_at, self._attempt.hedged_at)
@@ -180,14 +188,28 @@ class Hedger:
         is_network_working |= len(self._attempt.fleet.relays) == 1
         interval = max(timings.upload_seconds / 2, timings.slack_seconds)
         direct_seconds = timings.upload_seconds + interval
+        routes.late_relays.update(name for name, reply in watch.backlogs.items() if not reply)
+        silent_relays = self._list_silent_relays(watch)
         for index in sorted(watch.late):
             relay = routes.get_relay(lane.index, index)
+            if relay in silent_relays:
+                routes.reroute_slice(lane, index)
+                continue
+            has_sum = backlogs.get(relay) == {}
+            is_withheld = has_sum and now > self._get_sent_time(watch, index, now) + direct_seconds
+            if is_withheld and is_mostly_late:
+                self._reorder_withheld_term(watch, index)
+                continue
+            if is_withheld and index not in routes.merged:
+                if remaining_count and routes.reroute_withheld_slice(lane, index):
+                    remaining_count -= 1
+                    watch.reordered.add(index)
+                continue
             is_explained = bool(lacking & backlogs.get(relay, {}).keys())
             if is_explained and (watch.round_count % 2 == 0 or is_mostly_late):
                 continue
             if is_mostly_late and (relay in backlogs or not is_network_working):
                 continue
-            has_sum = backlogs.get(relay) == {}
             if has_sum and index in routes.merged:  # Another lane's relay delays the term.
                 routes.unmerge_slice(index)
             elif has_sum and now < routes.unmerged_at.get(index, -inf) + direct_seconds:
@@ -198,7 +220,41 @@ class Hedger:
             elif index in routes.merged:
                 routes.unmerge_slice(index)
         watch.round_count += 1
-        watch.asked_at, watch.not_before = None, now + interval * 1.5 ** min(watch.round_count, 4)
+        claimed = (i for i in watch.late if backlogs.get(routes.get_relay(lane.index, i)) == {})
+        due_times = [self._get_sent_time(watch, index, now) + direct_seconds for index in claimed]
+        due_times.append(now + interval * 1.5 ** min(watch.round_count, 4))
+        watch.asked_at, watch.not_before = None, min(time for time in due_times if time > now)
+
+    def _get_sent_time(self, watch: Watch, index: int, now: float) -> float:
+        """Return since when a relay that reports a complete sum owes its term, or infinity."""
+        routes, lane = self._routes, watch.lane.index
+        if (relay := routes.get_relay(lane, index)) == LEADER:
+            return inf
+        complete_at = watch.complete_at.setdefault((index, relay), now)
+        sent_at = max(complete_at, routes.unmerged_at.get(index, -inf))
+        return sent_at if routes.may_be_withheld(lane, index) else inf
+
+    def _list_silent_relays(self, watch: Watch) -> set[str]:
+        """Return the asked relays without any frame in this attempt, if most of the lane has one.
+
+        Silence does not depend on the owner, so it is no excuse that most of a cohort is late.
+        """
+        routes, lane = self._routes, watch.lane.index
+        heard_names = routes.delivering_relays | self._replying_relays | {LEADER}
+        names = {route.sources[lane][0] for route in routes.routes} - {LEADER}
+        is_lane_heard = 2 * len(names & heard_names) > len(names)
+        return watch.backlogs.keys() - heard_names if is_lane_heard else set()
+
+    def _reorder_withheld_term(self, watch: Watch, index: int) -> None:
+        """Hedge a term whose relay has had the time to send it, although most others are late."""
+        routes, lane = self._routes, watch.lane
+        if len(watch.late & watch.reordered - {index}) >= routes.get_withheld_window(lane.index):
+            return
+        if index in routes.merged:
+            routes.unmerge_slice(index)
+        elif not routes.reroute_withheld_slice(lane, index):
+            return
+        watch.reordered.add(index)
 
     def _penalize_overdue_term(self, watch: Watch, index: int) -> None:
         """A term that always comes between its deadline and its hedge would cost nothing else."""
@@ -269,7 +325,7 @@ class Hedger:
         for index, route in enumerate(routes.routes):
             if index not in held or index not in routes.reports:  # Either frame may be lost.
                 unheld.setdefault(route.owner, []).append(index)
-        if owners[0] not in unheld and self.cut_at:
+        if owners[0] not in unheld:
             self._own_done_at = min(self._own_done_at, now)
         done_at = self._own_done_at
         for owner in filter(unheld.__contains__, owners[1:]):
@@ -278,7 +334,7 @@ class Hedger:
             # Its terms may be late for the same reasons as the leader's were, and are hedged alike.
             timeout = SILENT_OWNER_SLACKS * timings.slack_seconds + timings.upload_seconds
             is_silent = now > max(done_at, routes.heard_at[owner]) + timeout
-            own_seconds = done_at - (self.cut_at or now)
+            own_seconds = max(done_at - (self.cut_at or now), 0)  # A supplied lane is never cut.
             is_slow = now > done_at + max(OWNER_FACTOR * own_seconds, timings.stall_seconds / 2)
             if is_silent or is_slow or not attempt.fleet.is_reachable(owner):
                 attempt.penalize(owner, Offense.LATE_OWNER)

@@ -1,7 +1,7 @@
 """Which relay adds and which coordinator owns each slice, and what has arrived."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from math import inf
 
 from msgspec.structs import replace
@@ -32,6 +32,7 @@ RELAY_BUDGET_FACTOR, MIN_RELAY_BUDGET_BYTES = 3, 64 << 10
 # Then the leader adds the slice, since colluding relays would fail in turn. A slice takes a part of
 # every message, so it adds only one for each lane.
 MAX_TRIED_RELAY_COUNT = 2
+UNPROVEN_RELAY_LOAD = 2  # A relay without a delivered term ranks as if it had these further slices.
 SLOW_OWNER_FACTOR = 1.4  # Of the time from the plan to the last slice of the leader.
 
 
@@ -75,6 +76,11 @@ class Routes:
         self.heard_at = dict.fromkeys(owners, attempt.started_at)
         self.reported_at: dict[str, float] = {}  # By owner: when it last reported a slice.
         self._term_times: dict[tuple[int, str], float] = {}  # The last, by lane and first relay.
+        self.delivering_relays: set[str] = set()  # A term that they have added has arrived.
+        self._receiving_owners = {attempt.services.name}  # The others have reported no term yet.
+        self.late_relays: set[str] = set()  # They have lost a slice, or ignored a request.
+        self._withheld_terms: set[tuple[int, int, str]] = set()  # By lane, slice and relay.
+        self._overtaken_counts: Counter[int] = Counter()  # Of those terms, by lane.
         self._has_copies = attempt.spec.relay_byte_budget is None
         self._changed = set(indexes)
         for name in attempt.earlier_relay_bytes:
@@ -163,10 +169,17 @@ class Routes:
             sources = route.sources[term.lanes[0]]
             if len(term.lanes) == 1:  # Any of its relays can delay a merged term.
                 self._term_times[term.lanes[0], sources[0]] = now
+            self._receiving_owners.add(owner)
+            self.delivering_relays.add(source)
+            self.delivering_relays.update(route.sources[lane][-1] for lane in term.lanes[1:])
             if source in sources[:-1]:
                 attempt.penalize(source, Offense.SLOW_SUM)
             for name in sources[: sources.index(source)] if source in sources else ():
-                attempt.penalize(name, Offense.LATE_SUM)  # Its replacement has overtaken it.
+                is_withheld = (term.lanes[0], term.slice_index, name) in self._withheld_terms
+                if is_withheld:
+                    self._overtaken_counts[term.lanes[0]] += 1
+                # Its replacement has overtaken it.
+                attempt.penalize(name, Offense.WITHHELD_SUM if is_withheld else Offense.LATE_SUM)
         for item in report.slices:
             if item.epoch == self.routes[item.slice_index].epoch:
                 self.reports[item.slice_index] = item
@@ -193,8 +206,50 @@ class Routes:
 
     def reroute_slice(self, lane: Lane, index: int, keeps_source: bool = True) -> bool:
         """Move one lane's term to the relay with the fewest slices. Return whether one is left."""
-        attempt, route = self._attempt, self.routes[index]
-        fleet, now, tried = attempt.fleet, attempt.environment.get_time(), route.sources[lane.index]
+        tried = self.routes[index].sources[lane.index]
+        name = self._select_relay(lane, index, self._attempt.fleet.relays)
+        if name == LEADER and LEADER in tried:
+            return False
+        is_failing = len(tried) >= MAX_TRIED_RELAY_COUNT and LEADER not in tried
+        if is_failing and LEADER not in (route.sources[lane.index][-1] for route in self.routes):
+            name = LEADER
+        self._replace_relay(lane, index, (*tried, name) if keeps_source else (name,))
+        return True
+
+    def may_be_withheld(self, lane: int, index: int) -> bool:
+        """Return False while a failure of the slice's owner explains a missing term as well."""
+        return self.routes[index].owner in self._receiving_owners or lane in self._overtaken_counts
+
+    def get_withheld_window(self, lane: int) -> int:
+        """Return how many withheld terms of lane may be ordered again at a time.
+
+        Congestion delays complete sums too, so the count grows only as replacements overtake.
+        """
+        return 1 + self._overtaken_counts[lane]
+
+    def reroute_withheld_slice(self, lane: Lane, index: int) -> bool:
+        """Move a term that its relay claims to have sent. Return whether it has moved.
+
+        Relays that have delivered nothing may collude, so the leader is preferred to them.
+        """
+        tried = self.routes[index].sources[lane.index]
+        name = self._select_relay(lane, index, self.delivering_relays)
+        own_count = sum(self.get_relay(lane.index, i) == LEADER for i in self.missing[lane.index])
+        if name == LEADER and own_count >= self.get_withheld_window(lane.index):
+            return False
+        self._withheld_terms.add((lane.index, index, tried[-1]))
+        self._replace_relay(lane, index, (*tried, name))
+        return True
+
+    def _replace_relay(self, lane: Lane, index: int, sources: tuple[str, ...]) -> None:
+        self.late_relays.add(self.get_relay(lane.index, index))
+        self._set_sources(lane, index, sources)
+        self._attempt.record_hedge("rerouted_slices")
+
+    def _select_relay(self, lane: Lane, index: int, candidates: Container[str]) -> str:
+        """Return one of candidates that has not had the slice, or else LEADER."""
+        attempt, tried = self._attempt, self.routes[index].sources[lane.index]
+        fleet, now = attempt.fleet, attempt.environment.get_time()
         loads = Counter(other.sources[lane.index][-1] for other in self.routes)
         has_budget = attempt.spec.relay_byte_budget is None
 
@@ -203,26 +258,31 @@ class Routes:
                 relay.name
                 for relay in relays
                 if relay.name not in tried and fleet.is_dependable(relay.name, now)
+                if relay.name in candidates
                 if has_budget or not relay.name.endswith(HOSTED_RELAY_SUFFIX)
             ]
+
+        def rank_relay(name: str) -> tuple[bool, int]:
+            extra_load = 0 if name in self.delivering_relays else UNPROVEN_RELAY_LOAD
+            return name in self.late_relays, loads[name] + extra_load
 
         names = list_names(lane.relays) or list_names(
             fleet.select_relays(None, now) if lane.relays else []
         )
-        if not names and LEADER in tried:
-            return False
-        if len(tried) >= MAX_TRIED_RELAY_COUNT and LEADER not in tried and not loads[LEADER]:
-            names = []
-        name = min(names, key=loads.__getitem__, default=LEADER)
-        self._set_sources(lane, index, (*tried, name) if keeps_source else (name,))
-        attempt.record_hedge("rerouted_slices")
-        return True
+        return min(names, key=rank_relay, default=LEADER)
 
     def unmerge_slice(self, index: int) -> None:
         self.merged.remove(index)
         self.unmerged_at[index] = self._attempt.environment.get_time()
         self._changed.add(index)
         self._attempt.record_hedge("unmerged_slices")
+
+    def end_overtaken_merges(self, index: int) -> None:
+        """Unmerge every slice if all direct terms of index have preceded the first merged term."""
+        missing = set().union(*self.missing.values())
+        if index in self.unmerged_at and index not in missing and self.merged <= missing:
+            for other in sorted(self.merged):
+                self.unmerge_slice(other)
 
     def suspect_merge(self, index: int, offense: Offense) -> None:
         """A root and its children can blame each other, so all of them may stop merging."""
