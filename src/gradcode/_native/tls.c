@@ -7,13 +7,6 @@
 #define BINDING(name) static PyObject* name(PyObject* module, PyObject* arguments)
 #define WITHOUT_GIL(...) Py_BEGIN_ALLOW_THREADS __VA_ARGS__; Py_END_ALLOW_THREADS
 
-/* Both ends are ours. With P-384, a handshake of OpenSSL 3.0 takes several times as long. */
-#if OPENSSL_VERSION_NUMBER >= 0x30500000L
-#define KEY_EXCHANGE_GROUPS "X25519MLKEM768:X25519"
-#else
-#define KEY_EXCHANGE_GROUPS "X25519"
-#endif
-
 typedef struct {
   Transfer transfer;
   Py_buffer view; /* view.obj is set while the pool owns the session. */
@@ -52,6 +45,14 @@ static int parse_session(PyObject* capsule, Session** session) {
   return !handle->view.obj;
 }
 
+/* Both ends are ours. With P-384, a handshake of OpenSSL 3.0 takes several times as long.
+   The library that is loaded may lack ML-KEM (before 3.5), whichever headers the build had. */
+static int set_key_exchange_groups(SSL_CTX* context) {
+  if (SSL_CTX_set1_groups_list(context, "X25519MLKEM768:X25519")) return 1;
+  ERR_clear_error();
+  return SSL_CTX_set1_groups_list(context, "X25519");
+}
+
 BINDING(create_context) {
   int verifies_peer, checks_revocations = 0;
   const char *ca_path = NULL, *certificate_path, *key_path;
@@ -70,8 +71,7 @@ BINDING(create_context) {
   SSL_CTX_set_read_ahead(context, 1);
   int is_ready = SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
-                 SSL_CTX_set1_groups_list(context, KEY_EXCHANGE_GROUPS) &&
-                 SSL_CTX_set_num_tickets(context, 0);
+                 set_key_exchange_groups(context) && SSL_CTX_set_num_tickets(context, 0);
   if (ca_path) {
     int flags = X509_V_FLAG_X509_STRICT | (checks_revocations ? X509_V_FLAG_CRL_CHECK : 0);
     is_ready = is_ready && X509_STORE_set_flags(SSL_CTX_get_cert_store(context), flags) &&
