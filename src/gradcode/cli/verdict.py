@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gradcode.cli.options import ExitStatus, print_result
 from gradcode.cli.progress import is_past_deadline
 from gradcode.client import Client
-from gradcode.client.export import compute_store_deadline, load_export_task
+from gradcode.client.export import start_export_task
 from gradcode.client.results import collect_results
 from gradcode.common.formatting import format_bytes, format_duration, format_number
 from gradcode.errors import GradcodeError, InputError
@@ -23,19 +23,22 @@ from gradcode.schema.records import JobRecord
 from gradcode.schema.status import ClusterStatus, Event
 from gradcode.schema.task import MachineDependentTask, Task
 from gradcode.storage.run_directory import RunDirectory
+from gradcode.stores.blobs import has_remote_dataset
 
 
 def preload_export_task(client: Client, job: JobRecord) -> Task | None:
-    """Start the job's factory now: the time that a deadline leaves for the export excludes it."""
-    if not (job.export_deadline and job.spec.config.model.factory):
+    """Start the job's factory and read its store now: a deadline leaves the export no such time."""
+    has_factory = bool(job.spec.config.model.factory)
+    if not (job.export_deadline and (has_factory or has_remote_dataset(job.spec.inputs))):
         return None
-    task = load_export_task(client, job.spec, compute_store_deadline(job))
+    task = start_export_task(client, job)
 
     def run_factory() -> None:
         with suppress(Exception):  # The export tries again, and reports the error.
             cast(MachineDependentTask, task).describe_machine()
 
-    threading.Thread(target=run_factory, daemon=True).start()
+    if has_factory:
+        threading.Thread(target=run_factory, daemon=True).start()
     return task
 
 

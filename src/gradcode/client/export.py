@@ -4,7 +4,7 @@ import logging
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -26,11 +26,15 @@ from gradcode.schema.quality import QualityVerdict, judge_missing_validation, ju
 from gradcode.schema.records import JobRecord, VersionRecord
 from gradcode.schema.task import FloatArray, Task
 from gradcode.storage.run_directory import write_json
+from gradcode.stores.blobs import has_remote_dataset
+from gradcode.stores.cache import BoundedCache
 from gradcode.tasks.registry import create_task
+from gradcode.tasks.task_process import ProcessTask
 from gradcode.tasks.validation import compute_validation_metrics
 
 logger = logging.getLogger(__name__)
 MAX_CAUSE_LENGTH = 2000
+EXPORT_CACHE_BYTES = 1 << 30
 MIN_VALIDATION_SECONDS = 120.0
 VALIDATION_TIMEOUT_SECONDS = 6 * 3600.0
 
@@ -45,6 +49,30 @@ def load_export_task(
 ) -> Task:
     read_blob = client.open_input_reader(spec, store_deadline)
     return create_task(spec, open_export_reader(spec.inputs, read_blob))
+
+
+def start_export_task(client: BaseClient, job: JobRecord) -> Task:
+    """Return the task for the export of job, which is still training.
+
+    A validation makes several passes over a remote dataset, for which training.deadline reserves
+    no time. So a thread validates the initial weights now, and the task keeps what that reads.
+    """
+    spec = job.spec
+    read_input = client.open_input_reader(spec, compute_store_deadline(job))
+    read_blob = open_export_reader(spec.inputs, read_input)
+    if not has_remote_dataset(spec.inputs):
+        return create_task(spec, read_blob)
+    read_blob = BoundedCache(read_blob, EXPORT_CACHE_BYTES, len).get_value
+
+    def read_validation_inputs() -> None:
+        with suppress(Exception), ExitStack() as stack:  # The export reports its own errors.
+            trial_task = create_task(spec, read_blob)  # An evaluation can change a user's model.
+            if isinstance(trial_task, ProcessTask):
+                stack.callback(trial_task.close)
+            trial_task.evaluate(trial_task.create_weights())
+
+    threading.Thread(target=read_validation_inputs, daemon=True).start()
+    return create_task(spec, read_blob)
 
 
 @contextmanager
