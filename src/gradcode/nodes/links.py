@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import secrets
 import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
@@ -26,6 +27,7 @@ from gradcode.protocol.messages import (
     RelayAddress,
     SpanRequest,
 )
+from gradcode.release import VERSION
 from gradcode.schema.position import SignedPosition
 from gradcode.transport.connection import Connection, FrameLimits, connect
 from gradcode.transport.handshake import connect_socket, perform_handshake
@@ -239,6 +241,7 @@ class CoordinatorLinks(LinkSet):
         pass_types: tuple[type[Message], ...],
         trust: CoordinatorTrust | None = None,
     ) -> None:
+        hello = replace(hello, release=hello.release or VERSION, process_id=secrets.token_bytes(8))
         self._trust = trust
         self._handle_frame = handle_frame
         self._pass_types = pass_types

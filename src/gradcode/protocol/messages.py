@@ -32,8 +32,9 @@ class Hello(Message, frozen=True):
     protocol_version: int
     host: str = ""  # Relays only. The certificate's host replaces the source address.
     port: int = 0  # With a worker's credentials, a port makes the session that of its relay.
-    release: str = ""  # The digest of the source code. A worker's is in its Probe instead.
+    release: str = ""  # The digest of the source code.
     positions: tuple[SignedPosition, ...] = ()  # To a coordinator: the last one from each of them.
+    process_id: bytes = b""  # To a coordinator. It is random, so it shows a copy of credentials.
 
 
 class Heartbeat(Message, frozen=True):

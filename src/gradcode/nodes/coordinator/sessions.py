@@ -17,6 +17,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError
 from gradcode.nodes.allowances import Allowances
 from gradcode.nodes.coordinator.denials import UNMERGED, Denial, list_aliases
+from gradcode.nodes.coordinator.duplicates import Contest
 from gradcode.nodes.coordinator.node_authorization import NodeAuthorizer
 from gradcode.nodes.coordinator.position import PositionSigner, list_position_streams
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
@@ -132,6 +133,7 @@ class Sessions(Network):
         self._connections: dict[str, Connection] = {}
         self._new_connections: dict[str, list[Connection]] = {}  # Those without a Hello so far.
         self._hellos: dict[str, Hello] = {}  # Of each of _connections.
+        self._contests: dict[str, Contest] = {}  # By name.
         self._waiting_names: set[str] = set()  # They get a session once the authority has merged.
         self._relay_checks: dict[Connection, asyncio.Task[None]] = {}
         self._unreachable_names: set[str] = set()  # Each is logged once.
@@ -200,6 +202,7 @@ class Sessions(Network):
             del self._connections[name], self._hellos[name]
             self._waiting_names.discard(name)
             self._remove_session(name)
+            self._check_contest(name, 0.0)
 
     def handle_frame(
         self, connection: Connection, message: CoordinatorInput, payload: Buffer, wire_size: int
@@ -224,12 +227,16 @@ class Sessions(Network):
             for index in count(1):
                 await asyncio.sleep(HEARTBEAT_SECONDS / CHECKS_PER_HEARTBEAT)
                 self._check_silence()
+                for name in list(self._contests):
+                    self._check_contest(name, HEARTBEAT_SECONDS / CHECKS_PER_HEARTBEAT)
                 if index % CHECKS_PER_HEARTBEAT == 0:
                     self._check_denials()
                     self._allowances.remove_idle_names(time.monotonic())
                     self._send_heartbeats(index // CHECKS_PER_HEARTBEAT % HEARTBEATS_PER_REPLY)
         finally:
-            for connection in chain(self._connections.values(), *self._new_connections.values()):
+            contests, self._contests = self._contests.values(), {}
+            others = (*self._new_connections.values(), *(item.hellos for item in contests))
+            for connection in chain(self._connections.values(), *others):
                 connection.close()
 
     def _send_heartbeats(self, phase: int) -> None:
@@ -365,6 +372,48 @@ class Sessions(Network):
         elif peer.role == "coordinator":
             connection.stream_count = PEER_STREAM_COUNT
         connection.decoder = DECODERS_BY_ROLE[peer.role]
+        self._route_connection(connection, hello)
+
+    def _route_connection(self, connection: Connection, hello: Hello) -> None:
+        """Another process with the same key waits while the holder of the session is heard."""
+        holder = self._find_live_session((peer := connection.peer).name)
+        if (
+            holder
+            and peer.role != "coordinator"
+            and holder.connection.peer.public_key == peer.public_key
+            and self._hellos[peer.name].process_id != hello.process_id
+        ):
+            self._contests.setdefault(peer.name, Contest()).add_connection(connection, hello)
+        else:
+            self._replace_connection(connection, hello)
+
+    def _find_live_session(self, name: str) -> Session | None:
+        session = self.by_name.get(name)
+        return session if session and session.silent_seconds < UNREACHABLE_SECONDS else None
+
+    def _check_contest(self, name: str, elapsed_seconds: float) -> None:
+        """Admit a waiting process once the holder of name is gone or silent, or dismiss it."""
+        if (contest := self._contests.get(name)) is None:
+            return
+        if holder := self._find_live_session(name):
+            for connection in contest.advance(elapsed_seconds):
+                reason = (
+                    f"a duplicate: a process at {holder.connection.remote_host} already uses the "
+                    f"credentials of {name}; enroll each one under its own name"
+                )
+                logger.warning("%s at %s is %s", name, connection.remote_host, reason)
+                connection.send(Dismissal(reason, self.leader_term))
+        else:
+            hellos, contest.hellos = contest.hellos, {}
+            del self._contests[name]
+            for connection, hello in hellos.items():
+                if not connection.is_closed:
+                    self._route_connection(connection, hello)
+        if not contest.hellos and self._contests.get(name) is contest:
+            del self._contests[name]
+
+    def _replace_connection(self, connection: Connection, hello: Hello) -> None:
+        peer = connection.peer
         if previous := self._connections.get(peer.name):
             previous.close()
         self._remove_session(peer.name)
