@@ -12,8 +12,12 @@ RUN python -m venv /opt/gradcode && /opt/gradcode/bin/pip install --no-cache-dir
 FROM python:3.11-slim-bookworm
 COPY --from=etcd /usr/local/bin/etcd /usr/local/bin/etcd
 COPY --from=build /opt/gradcode /opt/gradcode
-RUN useradd --uid 7400 --create-home --home-dir /var/lib/gradcode gradcode
+# The kernel drops SIGTERM for a PID 1 without a handler, so tini is that process.
+# hadolint ignore=DL3008
+RUN apt-get update && apt-get install --yes --no-install-recommends tini \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --uid 7400 --create-home --home-dir /var/lib/gradcode gradcode
 ENV PATH=/opt/gradcode/bin:$PATH
 USER 7400
 WORKDIR /var/lib/gradcode
-ENTRYPOINT ["gradcode"]
+ENTRYPOINT ["tini", "--", "gradcode"]

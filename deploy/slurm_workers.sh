@@ -19,7 +19,8 @@ run_worker() {
     local token_file=$1
     shift
     # The directory's path is part of a node's name under `token --per-address`, so it is fixed.
-    directory=${TMPDIR:-/tmp}/gradcode-$UID-$SLURM_LOCALID
+    # sbatch exports the submitter's TMPDIR, which all nodes may share, so it has the node's name.
+    directory=${TMPDIR:-/tmp}/gradcode-$UID-$SLURMD_NODENAME-$SLURM_LOCALID
     [[ -O $directory && ! -L $directory ]] || mkdir -m 700 "$directory" || exit
     trap 'jobs -p | xargs -r kill; wait; exit 0' TERM
     while true; do
@@ -32,5 +33,9 @@ run_worker() {
 }
 
 # --wait=0 and --kill-on-bad-exit=0 keep the other workers running when one task ends.
-exec srun --no-kill --wait=0 --kill-on-bad-exit=0 --cpu-bind=none \
-    bash -c "$(declare -f run_worker); run_worker \"\$@\"" gradcode-task "$@"
+setsid srun --no-kill --wait=0 --kill-on-bad-exit=0 --cpu-bind=none \
+    bash -c "$(declare -f run_worker); run_worker \"\$@\"" gradcode-task "$@" &
+# srun answers SIGTERM by killing the tasks, so it has its own process group. scancel passes the
+# signal to the tasks instead, and the workers hand over.
+trap 'scancel --signal=TERM "$SLURM_JOB_ID" || true; wait; exit 0' TERM
+wait $!

@@ -45,16 +45,20 @@ spec:
       containers:
         - name: coordinator
           image: gradcode
-          command: [sh, -ec]
+          command: [tini, --, sh, -ec]
           args:
             - |
               tar -xf /secret/coordinators.tar -C /run/gradcode "$POD_NAME"
+              case $POD_IP in *:*) status_host=:: ;; *) status_host=0.0.0.0 ;; esac
               exec gradcode coordinator "/run/gradcode/$POD_NAME" --data-dir /data/replica \
-                --status-host 0.0.0.0 ${BOOTSTRAP:+--bootstrap}
+                --status-host "$status_host" ${BOOTSTRAP:+--bootstrap}
           env:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            - name: POD_IP # The readiness probe connects to it.
+              valueFrom:
+                fieldRef: {fieldPath: status.podIP}
             - name: BOOTSTRAP
               valueFrom:
                 configMapKeyRef: {name: bootstrap, key: enabled, optional: true}

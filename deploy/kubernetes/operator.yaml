@@ -46,7 +46,7 @@ spec:
       containers:
         - name: enroll-server
           image: gradcode
-          command: [sh, -ec]
+          command: [tini, --, sh, -ec]
           args:
             - |
               [ -d "$GRADCODE_CLUSTER/authority" ] || gradcode init "$GRADCODE_CLUSTER" \
@@ -72,17 +72,21 @@ metadata:
   name: nightly
 spec:
   schedule: "0 0 * * *"
+  timeZone: Etc/UTC # Keep TZ below equal to it, since --deadline is a local time.
   concurrencyPolicy: Forbid
   startingDeadlineSeconds: 3600
   jobTemplate:
     spec:
       activeDeadlineSeconds: 82800
-      # The script retries by itself, so only a disrupted pod is replaced.
-      backoffLimit: 0
+      # A night retries its stages itself. Only a pod that was disrupted or killed, as for lack of
+      # memory (status 137), is replaced, and that one continues the night.
+      backoffLimit: 3
       podFailurePolicy:
         rules:
           - action: Ignore
             onPodConditions: [{type: DisruptionTarget, status: "True"}]
+          - action: FailJob
+            onExitCodes: {containerName: nightly, operator: NotIn, values: [137]}
       template:
         spec:
           securityContext:
@@ -100,7 +104,7 @@ spec:
           containers:
             - name: nightly
               image: gradcode
-              command: [gradcode, night]
+              command: [tini, --, gradcode, night]
               args:
                 - /job/job.toml
                 - --cluster=/state/cluster
@@ -111,6 +115,8 @@ spec:
                 - east
                 # The nodes' subnet. Without it, a node gets a vote for each of its pod addresses.
                 - --server enroll.gradcode.svc --site east --count 400 --network 10.1.0.0/16
+              env:
+                - {name: TZ, value: Etc/UTC}
               volumeMounts:
                 - {name: job, mountPath: /job}
                 - {name: state, mountPath: /state}

@@ -18,13 +18,15 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
       automountServiceAccountToken: false
       nodeSelector: {gradcode/site: east}
+      # Spot nodes have such a taint, whose key depends on the cloud. The label selects the nodes.
+      tolerations: [{operator: Exists, effect: NoSchedule}]
       # The worker is named after the node's address, so an exclusion outlasts the pod.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       containers:
         - name: worker
           image: gradcode
-          command: [sh, -ec]
+          command: [tini, --, sh, -ec]
           args:
             - |
               gradcode enroll --token /tokens/east.token --output-dir /run/gradcode/credentials

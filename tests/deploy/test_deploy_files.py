@@ -32,12 +32,53 @@ def write_script(path, body):
     path.chmod(0o755)
 
 
+def install_slurm_substitutes(directory):
+    """Return the environment of a batch script. Like Slurm's, srun kills its task on SIGTERM."""
+    write_script(
+        directory / "srun",
+        f"""while [ "${{1#--}}" != "$1" ]; do shift; done
+        setsid "$@" & echo $! > {directory}/task-$SLURMD_NODENAME
+        trap 'kill -KILL -$!; exit 137' TERM; wait $!""",
+    )
+    write_script(directory / "scancel", f"kill $(cat {directory}/task-$SLURMD_NODENAME)")
+    environment = {"PATH": f"{directory}:{os.environ['PATH']}", "TMPDIR": str(directory)}
+    variables = {"SLURM_JOB_ID": "1", "SLURM_LOCALID": "0", "SLURMD_NODENAME": "node-0"}
+    return os.environ | environment | variables
+
+
+def test_slurm_nodes_that_share_tmpdir_have_their_own_credentials_and_get_sigterm(tmp_path):
+    environment = install_slurm_substitutes(tmp_path)
+    write_script(
+        tmp_path / "gradcode",
+        """[ "$1" = worker ] || exit 0
+        trap 'touch "$2/drained"; exit' TERM; touch "$2/running"; while sleep 0.01; do :; done""",
+    )
+    for count, name in enumerate(["node-0", "node-1"], 1):
+        command = [DEPLOY_DIRECTORY / "slurm_workers.sh", "token"]
+        with subprocess.Popen(command, env=environment | {"SLURMD_NODENAME": name}) as script:
+            try:
+                wait_until(lambda count=count: len(list(tmp_path.glob("*/running"))) == count)
+            finally:
+                script.terminate()
+        assert (script.returncode, len(list(tmp_path.glob("*/drained")))) == (0, count)
+
+
+def test_cache_home_of_each_unit_is_the_directory_that_systemd_makes_writable():
+    texts = [path.read_text() for path in DEPLOY_DIRECTORY.glob("systemd/*.service")]
+    pairs = [re.findall(r"(?:CacheDirectory|XDG_CACHE_HOME)=(.*)", text) for text in texts]
+    assert [pair for pair in pairs if pair] == [["gradcode", "/var/cache/gradcode"]] * 3
+
+
+def test_every_container_has_an_init_process():
+    paths = [DEPLOY_DIRECTORY / "Dockerfile", *DEPLOY_DIRECTORY.glob("kubernetes/*")]
+    text = "".join(path.read_text() for path in paths)
+    assert re.findall(r'(?:ENTRYPOINT|command:) \["?(\w+)', text) == ["tini"] * 5
+
+
 @pytest.mark.long
 def test_slurm_task_enrolls_a_worker_that_leaves_on_sigterm(tmp_path):
-    write_script(tmp_path / "srun", 'while [ "${1#--}" != "$1" ]; do shift; done; exec "$@"')
+    environment = install_slurm_substitutes(tmp_path)
     write_script(tmp_path / "gradcode", f'exec {sys.executable} -m gradcode "$@"')
-    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
-    environment |= {"TMPDIR": str(tmp_path), "SLURM_LOCALID": "0"}
     with LocalCluster(tmp_path / "run", 0) as cluster, reserve_ports() as ports:
 
         def list_connected_names():
