@@ -415,7 +415,8 @@ def run_enroll_server(args: argparse.Namespace) -> int:
     from gradcode.pki.authority import Authority
 
     authority = Authority.load(args.cluster)
-    host = choose_listen_host(args.listen_host, authority.cluster.coordinators[0].host)
+    hosts = (address.host for address in authority.cluster.coordinators)
+    host = choose_listen_host(args.listen_host, *hosts)
     server = EnrollmentServer(authority, (host, args.port))
     configure_logging("enroll-server")
     run_node(server)

@@ -120,7 +120,7 @@ def _choose_listen_host(args: argparse.Namespace, advertise_host: str | None = N
     credentials = Credentials.load(args.credentials)
     hosts = {address.name: address.host for address in credentials.cluster.coordinators}
     host = advertise_host or hosts.get(credentials.identity.name) or next(iter(hosts.values()))
-    return choose_listen_host(args.listen_host, host)
+    return choose_listen_host(args.listen_host, host, *hosts.values())
 
 
 def _get_relay_options(args: argparse.Namespace, port: int) -> dict[str, Any]:

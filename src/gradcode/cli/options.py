@@ -4,7 +4,9 @@ import argparse
 import os
 import socket
 import sys
+import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
@@ -16,6 +18,7 @@ if TYPE_CHECKING:
     from gradcode.schema.job import JobSpec
 
 Subparsers: TypeAlias = "argparse._SubParsersAction"
+LOOKUP_RETRY_SECONDS = 1.0
 CLUSTER_VARIABLE = "GRADCODE_CLUSTER"
 CLUSTER_HELP = (
     "an operator's credentials, the output of `init`, or a run directory "
@@ -87,15 +90,24 @@ def add_listen_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def choose_listen_host(listen_host: str | None, peer_host: str) -> str:
-    """Return listen_host, by default the wildcard address of the IP version of peer_host."""
-    if listen_host is not None:
-        return listen_host
-    try:
-        families = {family for family, *_ in socket.getaddrinfo(peer_host, None)}
-    except socket.gaierror:  # A pod's name can appear only after the pod has started.
-        families = set()
-    return "::" if families == {socket.AF_INET6} else "0.0.0.0"
+def choose_listen_host(listen_host: str | None, *peer_hosts: str) -> str:
+    """Return listen_host, by default the wildcard address of the IP version of peer_hosts.
+
+    The first name that resolves decides. A pod's name can appear only after the pod has started,
+    and a guess would last until a restart, so this waits for one.
+    """
+    is_reported = False
+    while listen_host is None:
+        for host in peer_hosts:
+            with suppress(socket.gaierror):
+                families = {family for family, *_ in socket.getaddrinfo(host, None)}
+                return "::" if families == {socket.AF_INET6} else "0.0.0.0"
+        if not is_reported:
+            names = ", ".join(dict.fromkeys(peer_hosts))
+            print(f"waiting for DNS to resolve one of {names}; see --listen-host", file=sys.stderr)
+        is_reported = True
+        time.sleep(LOOKUP_RETRY_SECONDS)
+    return listen_host
 
 
 def add_job_options(parser: argparse.ArgumentParser) -> None:

@@ -13,6 +13,7 @@ from gradcode.storage.entry import Unavailable
 from gradcode.storage.etcd_binary import parse_series
 from gradcode.storage.etcd_process import format_url
 from gradcode.storage.starvation import Starvation
+from gradcode.transport.http import create_connector
 
 HEDGE_INTERVAL_S = 0.3
 HEDGE_COUNT = 14
@@ -55,7 +56,7 @@ class EtcdClient:
         self._starvation = starvation
         self._session = aiohttp.ClientSession(
             format_url(host, credentials.cluster.get_coordinator(name).etcd_client_port),
-            connector=aiohttp.TCPConnector(ssl=context),
+            connector=create_connector(context),
         )
 
     async def aclose(self) -> None:

@@ -10,6 +10,7 @@ from contextlib import aclosing, suppress
 from functools import partial
 from pathlib import Path
 
+from gradcode.common.cluster_clock import describe_clock_error
 from gradcode.common.formatting import truncate_message
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.records import CONTROL_STREAM
@@ -159,11 +160,12 @@ class Membership:
             warning="has a full disk" if is_full else self._describe_warning(),
             linked_names=self._list_linked_names(),
             time_factor=self._starvation.time_factor,
+            unix_time=time.time(),
         )
 
     def _describe_warning(self) -> str:
         if self.is_ready:
-            return self.warning
+            return self.warning or describe_clock_error()
         return f"reports: {truncate_message(self.reason, MAX_WARNING_LENGTH)}"
 
     def record_probe(self, sender_name: str) -> None:

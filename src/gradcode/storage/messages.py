@@ -67,6 +67,7 @@ class Status(Struct, frozen=True):
     warning: str = ""  # From the application; see CoordinatorStatus.
     linked_names: tuple[str, ...] = ()  # See progress.py.
     time_factor: float = 1.0  # See starvation.py.
+    unix_time: float = 0.0  # Of its machine's own clock.
 
 
 class Inventory(Struct, frozen=True):

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
+from gradcode.common.cluster_clock import record_peer_time, remove_peer_time
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.entry import Expiry, LeadershipLost, Unavailable
@@ -28,6 +29,7 @@ from gradcode.storage.messages import (
 from gradcode.storage.progress import LINK_TIMEOUT_S
 from gradcode.storage.starvation import Starvation
 from gradcode.storage.upload import Uploader
+from gradcode.transport.http import create_connector
 
 T = TypeVar("T")
 
@@ -87,7 +89,7 @@ class Peer:
     def _create_session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
             format_url(self.address.host, self.address.storage_port),
-            connector=aiohttp.TCPConnector(ssl=self._context),
+            connector=create_connector(self._context),
             read_bufsize=READ_BUFFER_SIZE,
         )
 
@@ -121,6 +123,7 @@ class Peer:
             await asyncio.sleep(PROBE_INTERVAL_S * self.time_factor)
 
     async def close(self) -> None:
+        remove_peer_time(self.name)
         self._uploader.close_idle_streams()
         await self._session.close()
 
@@ -135,6 +138,8 @@ class Peer:
                 self.health, self.is_incompatible = self.status.health, False
                 self._reported_time_factor = self.status.time_factor
                 self.answered_at, timeout_count = time.monotonic(), 0
+                if self.status.unix_time:
+                    record_peer_time(self.name, self.status.unix_time, started_at)
             except Unavailable as error:
                 self.status, self.is_incompatible = None, isinstance(error, IncompatiblePeer)
                 if isinstance(getattr(error.__cause__, "os_error", None), ConnectionRefusedError):

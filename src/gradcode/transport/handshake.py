@@ -10,12 +10,14 @@ import socket
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TYPE_CHECKING
 
+from aiohappyeyeballs import start_connection
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.x509 import InvalidVersion
 
 from gradcode.pki.credentials import Identity, parse_identity
 from gradcode.transport.admission import FAILURE_COST_SECONDS, Source, SourceLimiter
 from gradcode.transport.openssl import TlsSession
+from gradcode.transport.resolver import resolve_host
 
 if TYPE_CHECKING:
     from gradcode._native.tls import Context
@@ -35,31 +37,35 @@ TLS_MARKER = b"\x16"  # The first byte of a handshake.
 STREAM_MARKER = b"S"
 # Precedes the index of the child process to which a listener passes the connection.
 FORWARD_MARKER = b"F"
+NEXT_ADDRESS_SECONDS = 0.25  # Then a name's next address is tried too (RFC 8305).
+# A connection closes once its data or its keepalive probes have had no acknowledgment this long,
+# as after a firewall has lost its state. TCP alone would retransmit for 15 minutes.
+UNACKNOWLEDGED_TIMEOUT_SECONDS = 20
 _SOCKET_OPTIONS = [
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
-    # An idle connection to a machine that has vanished closes after 30 s.
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
-    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
-    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 4),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2),
 ]
 
 logger = logging.getLogger(__name__)
 
 
-async def _wait_for_socket(descriptor: int, is_write: bool) -> None:
+async def _wait_until_readable(descriptor: int) -> None:
     loop, ready = asyncio.get_running_loop(), asyncio.Event()
-    (loop.add_writer if is_write else loop.add_reader)(descriptor, ready.set)
+    loop.add_reader(descriptor, ready.set)
     try:
         await ready.wait()
     finally:
-        (loop.remove_writer if is_write else loop.remove_reader)(descriptor)
+        loop.remove_reader(descriptor)
 
 
 def _configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setblocking(False)
     for option in _SOCKET_OPTIONS:
         tcp_socket.setsockopt(*option)
+    milliseconds = int(1000 * UNACKNOWLEDGED_TIMEOUT_SECONDS)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
 
 
 async def _receive_bytes(tcp_socket: socket.socket, size: int, flags: int = 0) -> bytes:
@@ -70,7 +76,7 @@ async def _receive_bytes(tcp_socket: socket.socket, size: int, flags: int = 0) -
                 raise ConnectionError("closed by the peer")
             data += received
         except BlockingIOError:
-            await _wait_for_socket(tcp_socket.fileno(), is_write=False)
+            await _wait_until_readable(tcp_socket.fileno())
     return data
 
 
@@ -82,7 +88,7 @@ def _has_peer_closed(tcp_socket: socket.socket) -> bool:
 
 async def complete_handshake(session: TlsSession) -> None:
     while not session.advance_handshake():
-        await _wait_for_socket(session.socket.fileno(), is_write=False)
+        await _wait_until_readable(session.socket.fileno())
 
 
 async def perform_handshake(
@@ -109,26 +115,25 @@ async def perform_handshake(
 
 
 async def connect_socket(host: str, port: int, child_index: int | None = None) -> socket.socket:
-    """Return a TCP socket connected to the first address of host that accepts.
+    """Return a TCP socket connected to whichever address of host accepts first.
 
     With child_index, it leads to that child process of the listener.
     """
-    addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    error_number = errno.EHOSTUNREACH
-    for family, _, _, _, address in addresses:
-        with contextlib.ExitStack() as cleanup:
-            tcp_socket = cleanup.enter_context(socket.socket(family))
-            _configure_socket(tcp_socket)
-            error_number = tcp_socket.connect_ex(address)
-            if error_number == errno.EINPROGRESS:
-                await _wait_for_socket(tcp_socket.fileno(), is_write=True)
-                error_number = tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-            if not error_number:
-                if child_index is not None:
-                    tcp_socket.sendall(FORWARD_MARKER + bytes([child_index]))
-                cleanup.pop_all()
-                return tcp_socket
-    raise OSError(error_number, f"cannot connect to {host}:{port}: {os.strerror(error_number)}")
+    addresses = [
+        (family, socket.SOCK_STREAM, 0, "", (ip, port)) for family, ip in await resolve_host(host)
+    ]
+    try:
+        tcp_socket = await start_connection(addresses, happy_eyeballs_delay=NEXT_ADDRESS_SECONDS)
+    except (OSError, RuntimeError) as error:  # uvloop raises both.
+        number = getattr(error, "errno", None) or errno.EHOSTUNREACH
+        raise OSError(number, f"cannot connect to {host}:{port}: {os.strerror(number)}") from error
+    with contextlib.ExitStack() as cleanup:
+        cleanup.enter_context(tcp_socket)
+        _configure_socket(tcp_socket)
+        if child_index is not None:
+            tcp_socket.sendall(FORWARD_MARKER + bytes([child_index]))
+        cleanup.pop_all()
+    return tcp_socket
 
 
 async def connect_stream(

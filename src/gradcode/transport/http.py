@@ -1,4 +1,4 @@
-"""HTTP servers behind a Listener, so that their ports have its limits on source addresses."""
+"""HTTP servers with a Listener's limits on source addresses, and clients on resolve_host."""
 
 import asyncio
 import socket
@@ -8,10 +8,12 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from weakref import WeakKeyDictionary
 
-from aiohttp import web
+from aiohttp import TCPConnector, web
+from aiohttp.abc import AbstractResolver, ResolveResult
 
 from gradcode.pki.credentials import Identity, get_peer_identity
 from gradcode.transport.handshake import LINGER_SECONDS, Listener, create_listening_socket
+from gradcode.transport.resolver import resolve_host
 
 # An anonymous connection carries one request. A source gets a burst of 256, then two a second.
 ANONYMOUS_COST_SECONDS = 0.5
@@ -21,6 +23,24 @@ MAX_KEY_SECONDS = 300.0
 
 # Returns why an identity may not use the port, or None.
 FindDenial = Callable[[Identity], str | None]
+
+
+class _Resolver(AbstractResolver):
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_UNSPEC
+    ) -> list[ResolveResult]:
+        flags = socket.AI_NUMERICHOST | socket.AI_NUMERICSERV
+        return [
+            ResolveResult(hostname=host, host=ip, port=port, family=ip_family, proto=0, flags=flags)
+            for ip_family, ip in await resolve_host(host)
+        ]
+
+    async def close(self) -> None:
+        pass
+
+
+def create_connector(context: ssl.SSLContext) -> TCPConnector:
+    return TCPConnector(ssl=context, resolver=_Resolver(), use_dns_cache=False)
 
 
 class _Guard(asyncio.Protocol):

@@ -2,12 +2,12 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from random import Random, SystemRandom
 
 import msgspec
 
+from gradcode.common.cluster_clock import get_cluster_time
 from gradcode.common.parallel import get_thread_count
 from gradcode.jobs.reader import HistoryError, restore_checkpoint
 from gradcode.nodes.coordinator.audit_pool import count_audit_processes
@@ -92,7 +92,7 @@ class LeadershipEnvironment(NodeEnvironment):
             job.resources.report_timeout = lambda error: self.post_event(lambda: self.fail(error))
 
     def get_unix_time(self) -> float:
-        return time.time()
+        return get_cluster_time()
 
     def load_weights(
         self, version: int, weights_id: str, callback: Callable[[FloatArray | None], None]

@@ -17,6 +17,7 @@ from weakref import WeakValueDictionary
 import msgspec
 from msgspec.structs import replace
 
+from gradcode.common.cluster_clock import get_cluster_time
 from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError, InputError, find_store_error
 from gradcode.jobs import queue
@@ -123,7 +124,7 @@ class JobManager:
         """Runs apart from run, which waits for loads and validations."""
         while True:
             await asyncio.sleep(POLL_SECONDS)
-            if job := queue.find_expired_job(self._control.latest, time.time()):
+            if job := queue.find_expired_job(self._control.latest, get_cluster_time()):
                 await self._dequeue_job(job, "deadline", "the deadline came while it was queued")
             await self._leader.end_expired_job()
 
@@ -355,7 +356,7 @@ class JobManager:
 
     async def _start_queued_job(self, job: JobRecord) -> None:
         previous = self._control.latest.job
-        if job.deadline and time.time() >= job.deadline:
+        if job.deadline and get_cluster_time() >= job.deadline:
             return  # enforce_deadlines removes it.
         if previous and (previous.needs_verdict or _needs_deferral(previous)):
             return  # It has ended since the last call of _store_verdict.

@@ -9,6 +9,7 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
+from gradcode.common.cluster_clock import get_cluster_time
 from gradcode.common.formatting import format_duration
 from gradcode.jobs.reader import decode_entry
 from gradcode.jobs.timeline import TimelineEntry, read_timeline
@@ -80,7 +81,7 @@ class TimelineRecorder(EventLog):
         if job and job.state == "running" and (record := self._get_last_record(job.spec.job_id)):
             saved_at = record.metrics.saved_at
             if saved_at < psutil.Process().create_time() - MIN_DOWNTIME_SECONDS:
-                downtime = format_duration(time.time() - saved_at)
+                downtime = format_duration(get_cluster_time() - saved_at)
                 self.add_event("resume", record.version, f"the cluster is back after {downtime}")
 
     def _is_job_running(self) -> bool:
@@ -105,18 +106,23 @@ class TimelineRecorder(EventLog):
                     return  # The job does not depend on its timeline, so the term goes on.
                 record = self._get_last_record(job_id)
                 saved_at = record.metrics.saved_at if record else None
-                self._job_id, self._observer = job_id, JobObserver(timeline, time.time(), saved_at)
+                self._job_id, self._observer = (
+                    job_id,
+                    JobObserver(timeline, get_cluster_time(), saved_at),
+                )
                 status = self._get_status()
             if status.job is None or status.job.spec.job_id != job_id:
                 return
             events, self._pending_events = self._pending_events, []
-            for entry in _split_entry(self._observer.observe_status(status, events, time.time())):
+            for entry in _split_entry(
+                self._observer.observe_status(status, events, get_cluster_time())
+            ):
                 body = msgspec.msgpack.encode(redact_struct(entry))
                 await self._leadership.append(job_id + TIMELINE_SUFFIX, body)
 
     def extend_status(self, status: ClusterStatus) -> ClusterStatus:
         if self._observer and status.job and status.job.spec.job_id == self._job_id:
-            status = self._observer.extend_status(status, time.time())
+            status = self._observer.extend_status(status, get_cluster_time())
         status.events += self._pending_events
         return status
 
