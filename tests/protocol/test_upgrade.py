@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
+from protocol.protocol_fixtures import create_identity
 from simulation.schedule import Schedule
 
 from gradcode.nodes.coordinator.leader import Leader
@@ -92,3 +93,16 @@ def test_only_a_relay_of_the_same_release_is_used(is_used):
         assert leader.events.add_event.called != is_used
 
     asyncio.run(join_relay())
+
+
+@pytest.mark.parametrize(
+    ("release", "expected_state"), [(RELEASE_DIGEST, "active"), ("0.9.0", "incompatible")]
+)
+def test_an_idle_worker_of_another_release_is_shown_as_incompatible(release, expected_state):
+    async def list_nodes():
+        leader, connection = create_leader(None), Mock(peer=create_identity("worker-0"))
+        leader._sessions.by_name = {"worker-0": Session(connection, None, release)}
+        return leader._list_idle_nodes(Mock(nodes=[]))
+
+    (node,) = asyncio.run(list_nodes())
+    assert (node.state, release in node.detail) == (expected_state, release != RELEASE_DIGEST)

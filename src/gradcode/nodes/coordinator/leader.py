@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from gradcode.common.cluster_clock import get_cluster_time
 from gradcode.common.formatting import truncate_message
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
@@ -25,7 +26,14 @@ from gradcode.nodes.coordinator.revocation_log import RevocationWriter
 from gradcode.nodes.coordinator.revocations import has_all_records
 from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import LoadedJob, Standby
-from gradcode.nodes.probe import allows_early_load, check_coordinator, check_probe, check_release
+from gradcode.nodes.probe import (
+    DISPLAYED_LENGTH,
+    RELEASE_DIGEST,
+    allows_early_load,
+    check_coordinator,
+    check_probe,
+    check_release,
+)
 from gradcode.nodes.runtime import wait_for_tick
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.leader.control import ControlWriter
@@ -277,7 +285,7 @@ class Leader:
         if self._core or not (job and job.deadline and self._has_running_job()):
             return
         version = get_index(self._replica.get_local_head(job.spec.job_id))
-        if time.time() >= job.deadline and version < job.target_version:
+        if get_cluster_time() >= job.deadline and version < job.target_version:
             await self.stop_job("deadline", f"the deadline came at version {version}")
 
     async def delete_job(self, job_id: str) -> None:
@@ -349,7 +357,7 @@ class Leader:
             status.activity, status.waiting = describe_activity(core.pipeline, core.fleet)
             status.nodes = list_nodes(core.fleet, self.control.latest, time.monotonic())
             status.steps_per_hour = get_steps_per_hour(core.pipeline)
-            status.projected_finish = project_finish(core.pipeline, time.time())
+            status.projected_finish = project_finish(core.pipeline, get_cluster_time())
         else:
             if self._load_error:
                 status.activity = self._describe_load_error(self._load_error)
@@ -441,7 +449,12 @@ class Leader:
         for name, session in self._sessions.by_name.items():
             peer = session.connection.peer
             if peer.role in ("worker", "relay") and name not in exclusions:
-                nodes[name] = NodeStatus(name, peer.role, peer.site, "active", groups.get(name))
+                node = NodeStatus(name, peer.role, peer.site, "active", groups.get(name))
+                if session.release != RELEASE_DIGEST:
+                    release = session.release[:DISPLAYED_LENGTH] or "unknown"
+                    node.state = "incompatible"
+                    node.detail = f"its release is {release}, but the leader's is {RELEASE_DIGEST}"
+                nodes[name] = node
         return list(nodes.values())
 
     async def _update_control(self, **changes: Any) -> None:
