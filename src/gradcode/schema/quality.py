@@ -22,6 +22,11 @@ TRIMMED_PREFIX = "trimmed_"  # Of the WAPEs without outliers, if the windows hav
 MAX_LEVEL_RATIO = 4
 # failed_series may reach the larger of this count and this fraction of checked_series.
 MAX_FAILED_SERIES_COUNT, MAX_FAILED_SERIES_FRACTION = 2, 0.1
+# The prefix of each volume tier's metrics, and its name in a reason.
+TIER_PREFIXES = {"high_volume_": "high", "middle_volume_": "middle", "low_volume_": "low"}
+TOTAL_EXCESS_PREFIX = "total_excess_"  # Followed by "all", or such as "after_holiday".
+# In units of training.quality_margin. A part of the validation is noisier than the whole.
+TIER_MARGIN_FACTOR, TOTAL_MARGIN_FACTOR = 5, 2
 
 
 class QualityVerdict(Struct, frozen=True):
@@ -42,7 +47,7 @@ def _compare_baselines(
     metrics: Mapping[str, float], margin: float, prefix: str
 ) -> tuple[str, bool]:
     """Return the WAPEs after prefix as a clause, and whether the model's exceeds a margin."""
-    wape = metrics[f"{prefix}validation_wape"]
+    wape, tolerance = metrics[f"{prefix}validation_wape"], metrics.get(f"{prefix}tolerance", 0)
     clauses, is_deficient = [f"validation WAPE is {wape:.4g}"], not isfinite(wape)
     for name in (name for name in BASELINES if f"{prefix}{name}_wape" in metrics):
         value = unit = metrics[f"{prefix}{name}_wape"]
@@ -50,10 +55,28 @@ def _compare_baselines(
         # On a table without noise this baseline is exact, and any error would exceed its margin.
         if name == "covariate_baseline":
             unit = max(value, metrics[f"{prefix}seasonal_naive_wape"])
-        if wape > value + margin * unit:
+        if wape > value + max(margin * unit, tolerance):
             clauses[-1] += f", which it exceeds by more than {100 * margin:g}%"
             is_deficient = True
     return "; ".join(clauses), is_deficient
+
+
+def _list_deficient_parts(metrics: Mapping[str, float], margin: float) -> list[str]:
+    """Return a clause for each volume tier and each group of totals that exceeds its margin."""
+    clauses = []
+    for prefix, tier in TIER_PREFIXES.items():
+        if f"{prefix}validation_wape" in metrics:
+            clause, is_deficient = _compare_baselines(metrics, TIER_MARGIN_FACTOR * margin, prefix)
+            clauses += [f"for the series of {tier} volume, {clause}"] * is_deficient
+    for key, excess in metrics.items():
+        if key.startswith(TOTAL_EXCESS_PREFIX) and excess > TOTAL_MARGIN_FACTOR * margin:
+            group = key.removeprefix(TOTAL_EXCESS_PREFIX).replace("_", " ", 1)
+            steps = "time steps" if group == "all" else f"time steps {group}"
+            clauses.append(
+                f"on past {steps}, the error of the total forecast exceeds the baseline's by "
+                f"{excess:.0%} of the volume"
+            )
+    return clauses
 
 
 def judge_quality(
@@ -72,6 +95,9 @@ def judge_quality(
         trimmed_reason, is_trimmed_deficient = _compare_baselines(metrics, margin, TRIMMED_PREFIX)
         reason += f"; without outliers, {trimmed_reason}"
         is_deficient |= is_trimmed_deficient
+    for clause in _list_deficient_parts(metrics, margin):
+        reason += f"; {clause}"
+        is_deficient = True
     if not (ratio := metrics.get("forecast_level_ratio", 1)) <= MAX_LEVEL_RATIO:
         reason += f"; the forecast from the newest rows is {ratio:.3g} times the earlier peaks"
         is_deficient = True

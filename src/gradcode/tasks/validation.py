@@ -15,6 +15,8 @@ from gradcode.tasks.forecaster.features import FeatureSpec, forecast_seasonal_na
 from gradcode.tasks.forecaster.means import estimate_means
 from gradcode.tasks.forecaster.outliers import MIN_BURST_LENGTH, find_extreme_runs
 from gradcode.tasks.forecaster.series_check import SeriesChecker
+from gradcode.tasks.tier_errors import TierErrors
+from gradcode.tasks.total_errors import MAX_SERIES_COUNT, compute_totals, score_totals
 
 WINDOW_PREFIX = "window_"
 # The suffix of the terms of the model's WAPE. There is a term for each series in each window.
@@ -30,6 +32,7 @@ class ForecastErrors:
         self._totals: defaultdict[int, np.ndarray] = defaultdict(lambda: np.zeros(1))
         self._series_errors: dict[str, float] = {}
         self._has_forecasts = False
+        self.tiers = TierErrors(self._names)
 
     def add_forecasts(self, window_index: int, windows: Windows, forecasts: FloatArray) -> None:
         targets, is_present = windows.targets, ~np.isnan(windows.targets)
@@ -40,6 +43,7 @@ class ForecastErrors:
             if self._effects is not None:
                 baseline = forecast_covariate_baseline(self._effects, windows, self._season_length)
                 errors.append(baseline - targets)
+            self.tiers.add_errors(window_index, windows, np.array(errors))
             terms = [*errors, targets, is_present]
             sums = [np.abs(term[is_present]).sum(dtype=np.float64) for term in terms]
             self._totals[window_index] = self._totals[window_index] + sums
@@ -120,6 +124,12 @@ class ForecastValidation:
         naive_flags = forecast_seasonal_naive(flags, features.season_length, features.horizon)
         return np.asarray(is_extreme[:, -features.horizon :] | (naive_flags > 0))
 
+    def _estimate_means(
+        self, windows: Windows, quantiles: FloatArray, levels: Sequence[float]
+    ) -> FloatArray:
+        with np.errstate(invalid="ignore", over="ignore"):  # The model may have diverged.
+            return estimate_means(self._features, windows, quantiles, levels)
+
     def add_quantiles(
         self, window_index: int, windows: Windows, quantiles: FloatArray, levels: Sequence[float]
     ) -> None:
@@ -127,8 +137,8 @@ class ForecastValidation:
         medians = quantiles[:, :, levels.index(0.5)]
         self.add_forecasts(window_index, windows, medians)
         targets, is_present = windows.targets, ~np.isnan(windows.targets)
-        with np.errstate(invalid="ignore", over="ignore"):  # The model may have diverged.
-            means = estimate_means(self._features, windows, quantiles, levels)
+        means = self._estimate_means(windows, quantiles, levels)
+        with np.errstate(invalid="ignore", over="ignore"):
             terms = means - targets, medians - targets, np.abs(targets)
             self._bias_sums += [term[is_present].sum(dtype=np.float64) for term in terms]
 
@@ -148,9 +158,16 @@ class ForecastValidation:
     def compute_metrics(
         self,
         reader: WindowReader,
-        forecast_medians: Callable[[Windows], FloatArray],
+        forecast_quantiles: Callable[[Windows], FloatArray],
+        levels: Sequence[float],
         checks_series: bool,
     ) -> dict[str, float]:
+        def forecast_medians(windows: Windows) -> FloatArray:
+            return forecast_quantiles(windows)[:, :, levels.index(0.5)]
+
+        def forecast_means(windows: Windows) -> FloatArray:
+            return self._estimate_means(windows, forecast_quantiles(windows), levels)
+
         metrics = self._errors.compute_metrics()
         if "validation_wape" not in metrics:
             return metrics
@@ -160,6 +177,7 @@ class ForecastValidation:
         for key, value in self._trimmed_errors.compute_metrics().items():
             if self._has_outliers and not key.startswith(WINDOW_PREFIX):
                 metrics[TRIMMED_PREFIX + key] = value
+        metrics |= self._trimmed_errors.tiers.compute_metrics()
         level, horizon = LevelRatio(), self._features.horizon
         stride = -(-reader.dataset.panel_count // MAX_VALIDATION_PANELS)
         for windows in merge_windows(reader.iterate_forecast_windows(stride)):
@@ -170,6 +188,9 @@ class ForecastValidation:
             level.add_values(self._features.replace_outliers(windows.history), medians)
         if checks_series:
             metrics |= _count_flagged_series(self._features, reader, forecast_medians, stride)
+            series = self._errors.tiers.list_busiest_series(MAX_SERIES_COUNT)
+            totals = compute_totals(self._features, reader, series, forecast_means)
+            metrics |= score_totals(totals, [x.name for x in self._features.future_covariates])
         return metrics | {"forecast_level_ratio": level.value / max(self._validated_level.value, 1)}
 
 

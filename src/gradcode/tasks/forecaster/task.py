@@ -109,7 +109,7 @@ class ForecastTask:
 
     def evaluate(self, weights: FloatArray) -> dict[str, float]:
         """Return the WAPEs of the median and seasonal naive, and the outer quantiles' coverage."""
-        median_index = (levels := self.network.architecture.quantiles).index(0.5)
+        levels = self.network.architecture.quantiles
         validation, covered_count, target_count = ForecastValidation(self.features), 0, 0
         for window_index, windows, forecasts in self.iterate_validation_forecasts(weights):
             targets = windows.targets
@@ -121,7 +121,8 @@ class ForecastTask:
             return {"validation_windows": 0.0}
         metrics = validation.compute_metrics(
             self._reader,
-            lambda windows: self._forecast_windows(weights, windows)[..., median_index],
+            lambda windows: self._forecast_windows(weights, windows),
+            levels,
             self._spec.rules.checks_series and self._previous_model is None,
         )
         return metrics | {"validation_coverage": covered_count / target_count}

@@ -340,7 +340,7 @@ class TorchTask:
         self, dataset: WindowDataset, weights: FloatArray, previous_features: FeatureSpec | None
     ) -> dict[str, float]:
         runner, features = self._call_job_code(self._calibrate_buffers, weights), dataset.features
-        policy, median_index = self._validation_policy, get_quantiles(self._training).index(0.5)
+        policy, levels = self._validation_policy, get_quantiles(self._training)
         is_signed = dataset.reader.dataset.manifest.has_negative_target
         total_loss, sample_count, validation = 0.0, 0, ForecastValidation(features)
 
@@ -357,11 +357,11 @@ class TorchTask:
             with runner.load_for_evaluation(weights, policy):
                 return evaluate_batch(self._training, batch, policy)
 
-        def forecast_medians(windows: Windows) -> FloatArray:
+        def forecast_quantiles(windows: Windows) -> FloatArray:
             with runner.load_for_evaluation(weights, policy):
                 forecasts = predict_batch(self._training, build_inputs(windows), policy)
             assert forecasts is not None
-            return forecasts[:, :, median_index]
+            return forecasts
 
         for index, windows in dataset.reader.iterate_validation_windows(self._spec.revision):
             loss, forecasts = self._call_job_code(run_batch, build_inputs(windows))
@@ -372,10 +372,11 @@ class TorchTask:
                 forecasts = np.maximum(
                     forecasts, np.where(has_negative_value, -np.inf, 0)[..., None], dtype=np.float32
                 )
-                validation.add_quantiles(index, windows, forecasts, get_quantiles(self._training))
+                validation.add_quantiles(index, windows, forecasts, levels)
         metrics = validation.compute_metrics(
             dataset.reader,
-            lambda windows: self._call_job_code(forecast_medians, windows),
+            lambda windows: self._call_job_code(forecast_quantiles, windows),
+            levels,
             self._spec.rules.checks_series,
         )
         return {"validation_loss": total_loss / max(sample_count, 1), **metrics}
