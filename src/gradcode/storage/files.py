@@ -1,7 +1,5 @@
 """Immutable, content-addressed files: blobs and snapshots. Every function blocks."""
 
-import ctypes
-import errno
 import os
 import re
 import secrets
@@ -16,15 +14,12 @@ from blake3 import blake3
 from gradcode.common.atomic_files import sync_directory
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.common.spans import measure_span
+from gradcode.storage.direct_writes import gather_blocks, write_block
 from gradcode.storage.entry import DIGEST_PATTERN, check_stream_name
 from gradcode.storage.health import BusyTimer
 
 RETAINED_SNAPSHOT_COUNT = 2
-SNAPSHOT_HASH_THREAD_COUNT = 2
-FLUSH_SIZE = 8 << 20
-SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 SnapshotId = tuple[int, str]  # Index and digest.
-_C_LIBRARY = ctypes.CDLL(None, use_errno=True)  # Each instance leaves 3 kB of cyclic garbage.
 
 
 class CorruptFile(OSError):
@@ -60,30 +55,15 @@ def read_checked(path: Path | str, digest: str) -> bytes:
     return data
 
 
-def _hash_buffers(buffers: Iterable[Buffer], hasher: blake3) -> Iterator[Buffer]:
-    for buffer in buffers:
-        if (view := memoryview(buffer)).nbytes:
-            hasher.update(view.cast("B"))
-            yield view
-
-
 def check_chunks(chunks: Iterable[Buffer], digest: str) -> Iterator[Buffer]:
     """Yield chunks, then raise ValueError unless their concatenation has this digest."""
     hasher = blake3()
-    yield from _hash_buffers(chunks, hasher)
+    for chunk in chunks:
+        if (view := memoryview(chunk)).nbytes:
+            hasher.update(view.cast("B"))
+            yield view
     if hasher.hexdigest() != digest:
         raise ValueError(f"the data does not have the digest {digest}")
-
-
-def _flush_gradually(file: BufferedWriter) -> None:
-    """Write file back in small ranges, so that no other fsync queues behind all of it."""
-    file.flush()
-    for offset in range(0, file.tell(), FLUSH_SIZE):
-        extent = ctypes.c_int64(offset), ctypes.c_int64(FLUSH_SIZE)
-        # A write error is reported only once, so the fsync that follows would miss it.
-        status = _C_LIBRARY.sync_file_range(file.fileno(), *extent, SYNC_FILE_RANGE_WRITE_AND_WAIT)
-        if status and (code := ctypes.get_errno()) != errno.ENOSYS:
-            raise OSError(code, os.strerror(code), file.name)
 
 
 class FileStore:
@@ -163,8 +143,16 @@ class FileStore:
     def set_use_time(self, digest: str, used_at: float) -> None:
         os.utime(self._format_blob_path(digest), (used_at, used_at))
 
-    def write_blob(self, digest: str, chunks: Iterable[Buffer]) -> None:
-        self.write_atomically(self._format_blob_path(digest), chunks)
+    def write_blob(self, digest: str, chunks: Iterable[Buffer], is_cached: bool = True) -> None:
+        """Without is_cached, the write takes less CPU time, and a read must wait for the disk."""
+        if is_cached:
+            self.write_atomically(self._format_blob_path(digest), chunks)
+        else:
+            with self._open_temporary_file() as file:
+                for block in gather_blocks(chunks):
+                    with self.sync_timer, measure_span("fsync", 0):
+                        write_block(file.fileno(), block)
+                self._publish_file(file, self._format_blob_path(digest))
         self.corrupt_digests.discard(digest)
 
     def read_blob(self, digest: str) -> bytes:
@@ -199,15 +187,16 @@ class FileStore:
         keeps_older: bool = False,
         base_index: int = -1,
     ) -> None:
-        """Copy buffers to the page cache and release them, then flush the file gradually.
+        """Consume buffers at the speed of the disk.
 
         Without keeps_older, only the newest RETAINED_SNAPSHOT_COUNT snapshots of stream stay, and
         that of base_index.
         """
-        hasher = blake3(max_threads=SNAPSHOT_HASH_THREAD_COUNT)
+        hasher = blake3()
         with self._open_temporary_file() as file:
-            file.writelines(_hash_buffers(buffers, hasher))
-            _flush_gradually(file)
+            for block in gather_blocks(buffers):
+                hasher.update(block)
+                write_block(file.fileno(), block)
             snapshot = (index, hasher.hexdigest())
             path = self.get_snapshot_path(stream, snapshot)
             create_directory(path.parent)

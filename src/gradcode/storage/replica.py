@@ -410,9 +410,9 @@ class Replica:
     ) -> None:
         """Store, locally, the state after the committed entry index.
 
-        buffers is consumed before the slow part, the flush to the disk. Without keeps_older, only
-        the two newest snapshots stay, and the one to which the oldest blobs apply. An iterator
-        needs an estimate of its size. uses_reserve is for a snapshot that will replace blobs.
+        Without keeps_older, only the two newest snapshots stay, and the one to which the oldest
+        blobs apply. An iterator needs an estimate of its size. uses_reserve is for a snapshot that
+        will replace blobs.
         """
         store = self._get_service().store
         await store.write_snapshot(stream, index, buffers, keeps_older, size, uses_reserve)

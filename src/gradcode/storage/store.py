@@ -424,6 +424,7 @@ class LocalStore:
         expiry: Expiry | None = None,
         size: int | None = None,
         uses_reserve: bool = False,
+        is_cached: bool = True,
     ) -> None:
         """Raise DiskFull if the blob does not fit. Without size, chunks is iterated twice."""
         blob_size = sum(memoryview(chunk).nbytes for chunk in chunks) if size is None else size
@@ -433,7 +434,7 @@ class LocalStore:
             required_bytes = self.estimate_staging_bytes(blob_size, expiry)
             self.space.check_blob_space(blob_size if uses_reserve else required_bytes, uses_reserve)
             with self.space.admit_write(chunks, blob_size, uses_reserve) as buffers:
-                self.files.write_blob(digest, buffers)
+                self.files.write_blob(digest, buffers, is_cached)
 
         self.retain_blob(digest, expiry)
         try:
@@ -464,7 +465,7 @@ class LocalStore:
 
     async def write_local_blob(self, digest: str, chunks: Sequence[Buffer], expiry: Expiry) -> None:
         write = self.local_writes[digest] = asyncio.create_task(
-            self.write_blob(digest, chunks, expiry)
+            self.write_blob(digest, chunks, expiry, is_cached=False)  # Its values are in memory.
         )
         if len(self.local_writes) > MAX_LOCAL_WRITE_COUNT:
             del self.local_writes[next(iter(self.local_writes))]
