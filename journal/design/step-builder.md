@@ -29,6 +29,22 @@ under 0.1 s of CPU time each, and overlaps the upload.
 The model digest is one BLAKE3 hash of all weights, so it cannot be computed by range in any order.
 Only the save needs it. On 8 threads it takes 37 to 50 ms at 200M; the fingerprints take 60 ms.
 
+## The digests of the chunks
+
+A `weights_id` covers a digest of each segment's update: 3,052 at 200M parameters. The BLAKE3 library releases the GIL
+for each, so a slice waited for it 19 more times. On 480 machines these calls had a quarter of the samples of the owners'
+threads. A kernel now hashes a slice's chunks in one call, to the same digests. Larger chunks would have changed the
+identifiers and coarsened the slices.
+
+Four threads at 60M parameters, beside an event loop that always runs Python, in two alternating runs of three steps:
+
+| | One slice | Context switches of a step |
+| --- | --- | --- |
+| A call for each chunk | 14.7 to 16.4 ms | 2,044 to 2,345 |
+| **One call** | 8.6 to 11.8 ms | 758 to 891 |
+
+With an idle loop, a slice takes about 5 ms either way.
+
 ## Several blobs, staged early
 
 The payload's header holds the group ratios, which are known last, so one blob could not be hashed

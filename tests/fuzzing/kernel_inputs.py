@@ -1,6 +1,7 @@
 """The kernels that read peers' payloads. Each target returns whether its input was accepted."""
 
 import numpy as np
+from blake3 import blake3
 
 from fuzzing.buffers import allocate_exactly, copy_exactly, mutate_bytes
 from gradcode._native import kernels
@@ -185,10 +186,21 @@ def fuzz_update_chunk(generator):
     return is_valid
 
 
+def fuzz_chunk_digests(generator):
+    data = create_peer_buffer(generator.bytes(generator.integers(40_000)), generator)
+    start, stop = generator.integers(len(data) // 2 + 1), len(data) + generator.integers(-1, 2)
+    bounds, digest = np.array([[start, stop]], np.int64), allocate_exactly(32, np.uint8)
+    is_valid = start <= stop <= len(data)
+    assert is_accepted(kernels.compute_digests, data, bounds, digest) == is_valid
+    assert not is_valid or digest.tobytes() == blake3(data[start:stop].tobytes()).digest()
+    return is_valid
+
+
 TARGETS = [
     fuzz_packed_vector,
     fuzz_optimizer_terms,
     fuzz_coded_messages,
     fuzz_packed_parts,
     fuzz_update_chunk,
+    fuzz_chunk_digests,
 ]

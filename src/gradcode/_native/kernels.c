@@ -4,6 +4,7 @@
 #include "branches.h"
 #include "byte_field.h"
 #include "depthwise.h"
+#include "digests.h"
 #include "field.h"
 #include "fingerprint.h"
 #include "gru.h"
@@ -19,7 +20,7 @@
 #include "screening.h"
 
 const KernelTable KERNEL_TABLE = {
-    add_byte_multiple,
+    add_byte_multiple, compute_digest,
     activate_lstm,     propagate_lstm,      convolve_planes, correlate_planes,
     activate_gru,      propagate_gru,
     sum_row_squares,   rectify_rows,        multiply_float64,

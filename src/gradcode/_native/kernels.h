@@ -10,6 +10,8 @@ enum {
   PRECISE_UPDATE_BITS = 16,
   MAX_PACKED_BLOCK_SIZE = 1 + 4 * BLOCK_LENGTH,
   MAX_BLOCK_RESIDUAL_LENGTH = 1 + 3 * BLOCK_LENGTH, /* In 16-bit words; see update.h. */
+  HASH_SIZE = 32,
+  HASH_LEAF_SIZE = 1024,
   KEY_COUNT = 7,
   KEY_LENGTH = 2048,
   MULTIPLIER_COUNT = KEY_COUNT * MAX_SEGMENT_LENGTH / KEY_LENGTH,
@@ -212,6 +214,7 @@ enum { OUT_OF_MEMORY = -2 };
 
 typedef struct {
   void (*add_byte_multiple)(const uint8_t *input, int coefficient, long size, uint8_t *output);
+  void (*compute_digest)(const uint8_t *data, long size, uint8_t *scratch);
   void (*activate_lstm)(long row_count, long width, float *gates, const float *old_cells,
                         float *cells, float *hidden);
   void (*propagate_lstm)(long row_count, long width, const float *gates, const float *old_cells,

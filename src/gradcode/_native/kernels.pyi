@@ -248,6 +248,9 @@ def optimize_segments(
 ) -> int:
     """Return the packed size, or -1. update, packed_total, factors and signal may be empty."""
 
+def compute_digests(data: Buffer, bounds: NDArray, digests: NDArray, /) -> None:
+    """Write the 32 bytes of BLAKE3 of data[start:stop], for each int64 row of bounds."""
+
 def locate_segments(table: NDArray, data: Buffer, ends: NDArray, /) -> bool: ...
 def fingerprint_packed(
     table: NDArray, data: Buffer, keys: NDArray, multipliers: NDArray, fingerprints: NDArray, /

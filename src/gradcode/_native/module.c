@@ -122,6 +122,26 @@ BINDING(compute_fingerprints) {
   Py_RETURN_NONE;
 }
 
+BINDING(compute_digests) {
+  PARSE("y*y*w*", &views[0], &views[1], &views[2]);
+  const int64_t* bounds = views[1].buf;
+  long count = views[1].len / 16, max_size = 0;
+  REQUIRE(views[2].len == count * HASH_SIZE);
+  for (const int64_t* row = bounds; row < bounds + 2 * count; row += 2) {
+    REQUIRE(0 <= row[0] && row[0] <= row[1] && row[1] <= views[0].len);
+    max_size = row[1] - row[0] > max_size ? row[1] - row[0] : max_size;
+  }
+  REQUIRE(max_size <= INT32_MAX);
+  if (!(resources.memory = malloc((max_size / HASH_LEAF_SIZE + 1) * HASH_SIZE)))
+    return PyErr_NoMemory();
+  const uint8_t* data = views[0].buf;
+  WITHOUT_GIL(for (long i = 0; i < count; i++, bounds += 2) {
+    kernels->compute_digest(data + bounds[0], bounds[1] - bounds[0], resources.memory);
+    memcpy((uint8_t*)views[2].buf + i * HASH_SIZE, resources.memory, HASH_SIZE);
+  });
+  Py_RETURN_NONE;
+}
+
 BINDING(measure_energies) {
   PARSE("y*y*w*", &views[0], &views[1], &views[2]);
   PARSE_SEGMENTS(views[1].len / 4, LONG_MAX);
@@ -399,6 +419,7 @@ static PyMethodDef methods[] = {
     METHOD(measure_packed_prefix),
     METHOD(add_packed_vectors),
     METHOD(add_byte_multiple),
+    METHOD(compute_digests),
     METHOD(measure_energies),
     METHOD(compute_fingerprints),
     METHOD(quantize_segments),

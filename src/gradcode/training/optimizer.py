@@ -119,6 +119,7 @@ class Optimizer:
         self._chunk_slices = [
             slice(offsets[s.start], offsets[s.stop]) for s in self._chunk_segments
         ]
+        self._chunk_bounds = np.array([(s.start, s.stop) for s in self._chunk_slices], np.int64)
         self.chunk_sizes: list[int] = [part.stop - part.start for part in self._chunk_slices]
         self._conditional_segments = [
             segment
@@ -160,6 +161,12 @@ class Optimizer:
 
     def split_update(self, update: NDArray[np.uint8]) -> Update:
         return [update.data[part] for part in self._chunk_slices]
+
+    def compute_chunk_digests(self, update: NDArray[np.uint8], indexes: list[int]) -> list[str]:
+        """Return compute_digest of each chunk. This waits for the GIL once, not for each."""
+        digests = np.empty((len(indexes), 32), np.uint8)
+        kernels.compute_digests(update.data, self._chunk_bounds[indexes], digests)
+        return [digest.tobytes().hex() for digest in digests]
 
     def split_slices(self, slice_count: int) -> tuple[int, ...]:
         """Return the bounds, in segments, of up to slice_count near-equal runs of whole chunks."""

@@ -10,12 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native import kernels
-from gradcode.common.hashing import (
-    Buffer,
-    compute_digest,
-    compute_object_digest,
-    compute_parallel_digest,
-)
+from gradcode.common.hashing import Buffer, compute_object_digest, compute_parallel_digest
 from gradcode.common.parallel import raise_if_cancelled, run_in_ranges
 from gradcode.compression.axes import add_rows
 from gradcode.compression.packing import locate_segments
@@ -185,8 +180,9 @@ class StepBuilder:
         run_in_ranges(apply_parts, len(self._packed_total))
 
     def _digest_chunks(self, completed: Sequence[int]) -> list[tuple[int, memoryview]]:
-        for index in completed:
-            self._chunk_digests[index] = compute_digest(self._chunks[index])
+        digests = self._optimizer.compute_chunk_digests(self._step.update, list(completed))
+        for index, digest in zip(completed, digests, strict=True):
+            self._chunk_digests[index] = digest
         return [(index, self._chunks[index]) for index in completed]
 
     def apply_total(self, total: Summand) -> None:
