@@ -89,4 +89,70 @@ path.
 ## The limit is now 268M parameters
 
 On 480 machines the critical path was the limit, and both followers fell behind with the shared vector. Steps took
-3.65 s with it and 2.87 s without ([fleet-runs.md](fleet-runs.md)). `MIN_SHARED_MOMENT_BYTES` is therefore 2 GiB.
+3.65 s with it and 2.87 s without ([fleet-runs.md](fleet-runs.md)). The limit for a single vector is therefore 2 GiB.
+
+## A second vector for the newest version, which was dropped
+
+With own vectors, a coordinator peaked at 10 to 15 GB. The pool also kept only two idle vectors, so the reserved fourth
+state was freed at once, and a step during a snapshot touched 2.4 GB of new pages.
+
+In this design, versions share the vector again from 67M parameters, and a second one holds the newest moments. A step
+updates that in place. Each of its segments is tagged with the attempt that wrote it, and a step that does not find its
+parent there replays it from the shared vector. So only the step after a refusal or a correction replays on the critical path.
+
+| Option | Moments at 200M | Verdict |
+| --- | --- | --- |
+| The newest moments of a coordinator's own slices only | 2.1 GB | The shares move the slices in most steps. The other slices would need the replays that made both followers fall behind. |
+| The newest moments of all slices | 3.2 GB | Built, and measured below. |
+
+One process at 200M parameters on four threads, with two unsaved versions and one more that is held for four steps, as by
+a snapshot. Two alternating runs of 20 steps, without a network or a disk:
+
+| | Own vectors | Two vectors |
+| --- | --- | --- |
+| A step's pass, in core-seconds | 0.63 to 0.85 | 0.57 to 1.05 |
+| The slowest pass | 1.65, 1.74 s | 0.29, 0.34 s |
+| Advancing the shared vector after a save, in core-seconds | | 0.31 to 0.66 |
+| Peak memory | 10.0 GB | 7.8 GB |
+
+The advance after each save adds half to the optimizer's CPU time, in every step. Coordinators are the next limit of the real
+job, so the following design replaced this one.
+
+## Three vectors, and sharing only when they are in use
+
+From 67M parameters, a coordinator reserves three vectors of moments: for the saved version and two unsaved ones. A step
+that finds all three in use shares its parent's, as every step of a huge model does. That happens during a snapshot, and
+with a third unsaved step. The rule needs no new mechanism, and costs nothing while saves keep up. The pool now also keeps
+all its reserved vectors. [coordinator-cpu.md](coordinator-cpu.md) has the memory and the time.
+
+## A limit on the vectors of weights
+
+The first job of 1B parameters lost two of its three 32 GiB coordinators to the kernel within six versions. Their resident
+memory was 21 GB after the load. Totals, terms and updates added about 5 GB, and two jumps of about 4 GB the rest. Each
+jump has the size of a vector of weights, and nothing limited their number. These hold one: the saved version, up to three
+candidates, each older version until the moments have advanced past it, and a validation. The pool then kept two idle ones.
+
+From `MIN_SINGLE_MOMENT_BYTES`:
+
+- A step that finds the three reserved vectors in use waits for the moments to advance, and for every save but its
+  parent's. Neither depends on that step. It does not wait for a validation, which may take minutes.
+- A fourth vector is unmapped when it is released.
+- A follower that applies a stored payload first drops its own partial candidate of that version.
+
+At every size, a coordinator also frees the probe's quantized shard, 0.75 GB at 1B.
+
+One run each of a local cluster at 80M parameters with the thresholds of 1B, for eight versions and the final snapshot.
+Blob writes were delayed by 7 s, advances of the moments by 5 s, and validations by 25 s. All digests were equal.
+
+| Peak in bytes a parameter, of which the interpreter takes about 1 | Without the limit | With it |
+| --- | --- | --- |
+| The follower that validates | 35.8, with five vectors | 30.9, with four |
+| The leader | 32.2, with four | 28.3, with three |
+| The other follower | 30.5, with four | 27.3, with three |
+
+Two rules failed. With a wait for saves only, the moments still held an old version. With no wait for a child of the saved
+version, they held two after consecutive saves. The wait also exposed a stall: if a term created the builder before the
+next tick, the slices that had arrived earlier never started. Creating a builder now starts all of them.
+
+Not changed: the eight retained updates (2.2 GB), on which a joining worker's path depends, and a snapshot during a job,
+which retains the total of each step that it overlaps, and a second vector of moments after five.

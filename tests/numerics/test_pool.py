@@ -22,3 +22,9 @@ def test_reserved_arrays_cause_no_page_faults():
     pool.reserve_arrays(3)
     assert count_page_faults(pool, 2) < 16 < count_page_faults(pool, 3)
     assert (used_array == 7).all()
+
+
+def test_a_reservation_outlasts_a_time_in_which_no_array_is_used():
+    pool = ArrayPool(64 << 20, np.uint8)
+    pool.reserve_arrays(4)
+    assert count_page_faults(pool, 4) + count_page_faults(pool, 4) < 16

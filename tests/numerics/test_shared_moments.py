@@ -26,11 +26,15 @@ REGIONS = [
 class Chain:
     """Applies each step with shared moments and without, and compares the results."""
 
-    def __init__(self, monkeypatch, revision=JOB_REVISION, **training):
+    def __init__(self, monkeypatch, revision=JOB_REVISION, has_single_vector=True, **training):
         regions = REGIONS if revision > 3 else REGIONS[:1] + REGIONS[3:]
         spec = create_spec(regions, weight_decay=0.1, warmup_steps=1, **training)
         self.reference = Numerics(spec := replace(spec, revision=revision))
         monkeypatch.setattr(optimizer, "MIN_SHARED_MOMENT_BYTES", 0)
+        if has_single_vector:
+            monkeypatch.setattr(optimizer, "MIN_SINGLE_MOMENT_BYTES", 0)
+        else:
+            monkeypatch.setattr("gradcode._native.pool.MIN_POOLED_SIZE", 0)
         self.numerics, self.rng = Numerics(spec), np.random.default_rng(0)
         self._expected = weakref.WeakKeyDictionary()
 
@@ -123,3 +127,33 @@ def test_threads_read_versions_while_another_advances_the_vector(monkeypatch):
             states[0].moments.apply_obsolete_steps()
             for future in futures:
                 future.result()
+
+
+def test_three_versions_have_their_own_vectors_and_a_fourth_shares_that_of_its_parent(monkeypatch):
+    chain = Chain(monkeypatch, has_single_vector=False)
+    states = [chain.create_state()]
+    for _ in range(6):
+        states = [*states[-2:]]
+        states.append(chain.create_child(states[-1]))
+        assert count_vectors(states) == len(states)
+    states.append(chain.create_child(states[-1]))
+    assert count_vectors(states) == 3 and count_vectors(states[-2:]) == 1
+    chain.check_states(states)
+
+
+@pytest.mark.parametrize("settings", [{}, {"max_gradient_norm": 1}], ids=["default", "clipped"])
+def test_three_vectors_serve_three_unsaved_steps_with_refusals_and_snapshots(monkeypatch, settings):
+    chain = Chain(monkeypatch, has_single_vector=False, **settings)
+    states, snapshots, counts = [chain.create_state()], [], set()
+    for index in range(40):
+        if index % 5 == 0:
+            snapshots = [states[0]] if index % 10 else []
+        if (action := chain.rng.integers(6)) == 0 and len(states) > 1:
+            states.pop()
+        elif action == 1 or len(states) == 4:
+            states = states[-max(len(states) - chain.rng.integers(1, 3), 1) :]
+        states[0].moments.apply_obsolete_steps()
+        states.append(chain.create_child(states[-1]))
+        counts.add(count_vectors([*snapshots, *states]))
+        chain.check_states([*snapshots, *states][::-1])
+    assert max(counts) == 3

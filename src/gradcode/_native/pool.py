@@ -25,7 +25,8 @@ class ArrayPool:
 
     def __init__(self, length: int, dtype: DTypeLike, max_idle_count: int = 2) -> None:
         self._length, self._dtype = length, np.dtype(dtype)
-        self._idle: deque[mmap.mmap] = deque(maxlen=max_idle_count)
+        self._idle: deque[mmap.mmap] = deque()
+        self._max_idle_count, self._reserved_count = max_idle_count, 0
         self._used: weakref.WeakValueDictionary[int, NDArray] = weakref.WeakValueDictionary()
         # An array that is released while this many others exist is freed.
         self.max_retained_count: float = inf
@@ -42,7 +43,8 @@ class ArrayPool:
                 self._idle.popleft()
 
     def reserve_arrays(self, count: int) -> None:
-        """Free or add idle arrays until count are resident, those in use included."""
+        """Free or add idle arrays so that count stay resident, those in use included."""
+        self._reserved_count = count
         arrays = [self.allocate_array() for _ in range(count - self.used_count)]
         self._idle.clear()
         for array in arrays:
@@ -66,5 +68,6 @@ class ArrayPool:
 
     def _recycle_memory(self, memory: mmap.mmap) -> None:
         used_count = sum(reference() is not None for reference in self._used.valuerefs())
-        if used_count + len(self._idle) < self.max_retained_count:
+        limit = max(self._reserved_count, used_count + self._max_idle_count)
+        if used_count + len(self._idle) < min(limit, self.max_retained_count):
             self._idle.append(memory)

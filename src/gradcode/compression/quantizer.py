@@ -132,6 +132,9 @@ class Quantizer:
         sign_hash = blake3(f"rotation signs {spec.config.seed}".encode())
         self.signs = np.frombuffer(sign_hash.digest(kernels.SIGN_TABLE_SIZE), np.uint32)
 
+    def release_idle_shards(self) -> None:
+        self._value_pool.reserve_arrays(0)
+
     def check_scales(self, scales: FloatArray) -> FloatArray:
         scales = require_vector("scales", scales, np.float32, self.scale_count)
         if not ((scales > 0) & (scales < np.inf)).all():

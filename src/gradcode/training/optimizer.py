@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
-from math import fsum, sqrt
+from math import fsum, inf, sqrt
 from typing import NamedTuple
 
 import numpy as np
@@ -30,9 +30,11 @@ Summand = NDArray[np.int32] | Buffer
 MIN_CHUNK_COUNT = 16
 # Leaves room below 1 MiB for chunks that are rounded to whole segments.
 TARGET_CHUNK_SIZE = 896 * 1024
-# From this size, versions share one vector of moments, at one or two more passes of the optimizer.
-# Raising it trades memory for a shorter critical path (journal/design/shared-moments.md).
-MIN_SHARED_MOMENT_BYTES = 2 << 30
+# From this size there are three vectors of moments. A step that finds them in use shares that of
+# its parent, which costs two more passes of the optimizer (journal/design/shared-moments.md).
+MIN_SHARED_MOMENT_BYTES = 512 << 20
+# From this size all versions share one vector. Raising it trades memory for a shorter step.
+MIN_SINGLE_MOMENT_BYTES = 2 << 30
 MAX_REPLAYED_STEP_COUNT = 5  # A version that is referenced for longer keeps the vector for itself.
 WEIGHT_OFFSET_COLUMN = 2  # Of Layout.table.
 EMPTY = np.empty(0, np.float32)  # An optional buffer that a kernel call omits.
@@ -44,7 +46,9 @@ def count_resident_vectors(moment_bytes: int) -> tuple[int, int]:
     They are those of the saved version, two candidates, and a snapshot that is being written. A
     large model allocates the last only when it needs it.
     """
-    return (3, 1) if moment_bytes >= MIN_SHARED_MOMENT_BYTES else (4, 4)
+    if moment_bytes >= MIN_SINGLE_MOMENT_BYTES:
+        return 3, 1
+    return 4, 3 if moment_bytes >= MIN_SHARED_MOMENT_BYTES else 4
 
 
 class UndoRecord(NamedTuple):
@@ -131,8 +135,12 @@ class Optimizer:
         self.skippable_indexes = range(len(metadata_format.tensors)) or self._conditional_segments
         self._weight_pool = ArrayPool(layout.parameter_count, np.float32)
         self._workspace = Workspace()
+        self._has_single_vector = 4 * self.moment_length >= MIN_SINGLE_MOMENT_BYTES
         self._shares_moments = 4 * self.moment_length >= MIN_SHARED_MOMENT_BYTES
-        self._moment_pool = ArrayPool(self.moment_length, np.uint32, 2 * (not self._shares_moments))
+        self._weight_count, self._moment_count = count_resident_vectors(4 * self.moment_length)
+        self._moment_pool = ArrayPool(self.moment_length, np.uint32)
+        if self._shares_moments:
+            self._moment_pool.max_retained_count = self._moment_count
         self._update_pool = ArrayPool(self._update_size, np.uint8)
 
     def allocate_state(self) -> tuple[FloatArray, NDArray[np.uint32]]:
@@ -141,9 +149,14 @@ class Optimizer:
 
     def reserve_states(self) -> None:
         """Make the states of a leader resident: a virtual machine may need 5 s for a gigabyte."""
-        weight_count, moment_count = count_resident_vectors(4 * self.moment_length)
-        self._weight_pool.reserve_arrays(weight_count)
-        self._moment_pool.reserve_arrays(moment_count)
+        self._weight_pool.reserve_arrays(self._weight_count)
+        self._moment_pool.reserve_arrays(self._moment_count)
+        if self._has_single_vector:
+            self.limit_weight_buffers(self._weight_count)
+
+    def count_spare_weight_vectors(self) -> float:
+        """Return how many reserved vectors are unused. Only a single-vector model has a limit."""
+        return self._weight_count - self._weight_pool.used_count if self._has_single_vector else inf
 
     def release_idle_states(self) -> None:
         self._weight_pool.reserve_arrays(0)
@@ -199,9 +212,10 @@ class Optimizer:
         metadata: bytes,
     ) -> OptimizerStep:
         """Allocate the results of the step that produces version."""
-        is_shared = (
-            self._shares_moments and moments.count_replayed_steps() < MAX_REPLAYED_STEP_COUNT
+        lacks_vector = self._has_single_vector or (
+            self._shares_moments and self._moment_pool.used_count >= self._moment_count
         )
+        is_shared = lacks_vector and moments.count_replayed_steps() < MAX_REPLAYED_STEP_COUNT
         return OptimizerStep(
             version,
             StepSettings(*self._compute_settings(version, skipped_counts, metadata), scales),

@@ -72,6 +72,10 @@ class Follower(Network):
         self._environment.run_event(self._core.keep_saved_parents)  # Its parent may be new.
         return self._core.find_verified(version)
 
+    def drop_version(self, version: int) -> None:
+        if self._core:
+            self._core.drop_version(version)
+
     def handle_leader_frame(self, name: str, message: Message, payload: Buffer) -> None:
         if isinstance(message, OwnerOrder):
             self._sessions.record_order(message)

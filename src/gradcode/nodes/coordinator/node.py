@@ -275,10 +275,9 @@ class Coordinator:
         self._follower = Follower(
             credentials, self.replica, self._sessions, self._peers, self.standby
         )
-        self._sessions.handler, self.standby.find_verified = (
-            self._follower,
-            self._follower.find_verified,
-        )
+        self._sessions.handler = self._follower
+        self.standby.find_verified = self._follower.find_verified
+        self.standby.drop_version = self._follower.drop_version
         try:
             limits = LIMITS_BY_ROLE["worker"]
             listener = await listen(

@@ -143,6 +143,7 @@ def release_idle_memory(job: LoadedJob) -> None:
     """Return the buffers of a load, a restore or a term as leader, which no step reuses."""
     gc.collect()
     trim_heap()
+    job.resources.numerics.release_idle_shards()
     job.resources.numerics.optimizer.reserve_states()
 
 
@@ -171,6 +172,7 @@ class Standby:
         self.is_following = True  # The leader stores its checkpoints in LoadedJob itself.
         self.led_job: LoadedJob | None = None  # It outlives _job if the load of a resume fails.
         self.find_verified: Callable[[int], OwnedStep | None] = lambda _: None
+        self.drop_version: Callable[[int], None] = lambda _: None
         self.validation: tuple[str, int, dict[str, float]] | None = None
 
     async def get_job(
@@ -241,7 +243,11 @@ class Standby:
                     await asyncio.to_thread(release_idle_memory, job)
             first = checkpoint.state.version + 1
             for entry in await self._replica.read_entries(job_id, first, version):
-                checkpoint = await self._adopt_candidate(checkpoint, entry) or await apply_entry(
+                adopted = await self._adopt_candidate(checkpoint, entry)
+                if not adopted and numerics.optimizer.count_spare_weight_vectors() <= 0:
+                    self.drop_version(entry.index)
+                    await asyncio.to_thread(checkpoint.state.moments.apply_obsolete_steps)
+                checkpoint = adopted or await apply_entry(
                     numerics, self._replica, checkpoint, entry
                 )
                 if resources.spec.has_plateau_schedule and (

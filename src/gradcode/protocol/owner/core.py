@@ -241,6 +241,13 @@ class OwnerCore:
                 return step
         return None
 
+    def drop_version(self, version: int) -> None:
+        """Release the steps of a saved version that this coordinator builds from its payload."""
+        for step_id, step in list(self.steps.items()):
+            if step.plan.context.version == version:
+                step.builder = step.candidate = None
+                del self.steps[step_id]
+
     def _free_obsolete_steps(self) -> None:
         """Shared moments would otherwise retain an old version's weights until the next step."""
         moments = self._get_saved().state.moments
@@ -317,6 +324,8 @@ class OwnerCore:
     def _find_parent(self, step: OwnedStep) -> TrainingState | None:
         """Return the state on which step can be built now."""
         saved, plan = self._get_saved(), step.plan
+        if not self._may_allocate_weights(plan.context.version):
+            return None
         if saved.state.version == plan.context.version - 1:
             return saved.state if saved.weights_id == plan.context.parent_id else None
         parent = self.steps.get(plan.parent[0]) if plan.parent else None
@@ -324,6 +333,18 @@ class OwnerCore:
             is_parent = parent.candidate.weights_id == plan.context.parent_id
             return parent.candidate.state if is_parent else None
         return None
+
+    def _may_allocate_weights(self, version: int) -> bool:
+        """Return whether version may have a vector of weights now.
+
+        Without a spare one, it waits for _free_obsolete_steps and for all saves but its parent's.
+        It takes one more rather than wait for a validation, a snapshot or a joining worker.
+        """
+        if (spare_count := self._numerics.optimizer.count_spare_weight_vectors()) > 0:
+            return True
+        saved = self._get_saved().state
+        max_version = saved.version + (2 if spare_count == 0 else 1)
+        return version <= max_version and not saved.moments.has_obsolete_steps()
 
     def _start_slices(self, step: OwnedStep) -> None:
         for index in sorted(step.slices, key=lambda i: step.slices[i].route.owner != self._name):
