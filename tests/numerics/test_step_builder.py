@@ -55,6 +55,23 @@ def test_result_does_not_depend_on_ranges_order_or_packing(job, rng, range_count
     np.testing.assert_allclose(candidate.total_energies, energies)
 
 
+@pytest.mark.parametrize("range_count", [1, 3])
+def test_total_in_stored_form_gives_the_same_candidate_without_a_copy(job, range_count):
+    numerics, state, scales, (total, *_) = job
+    layout, builder = numerics.layout, StepBuilder(numerics, state, "parent", scales)
+    for segments in layout.split_slices(range_count):
+        data = bytes(pack_integers(layout.gather_segments(total, segments)))
+        with pytest.raises(ValueError, match="integers"):
+            builder.apply_range(segments, [data + b"\0"], is_stored_form=True)
+        builder.apply_range(segments, [data], is_stored_form=True)
+        assert all(part.obj is data for part in builder.read_range(segments).total_parts)
+    candidate, expected = builder.finish(), apply_total(numerics, state, total, scales)
+    assert candidate.weights_id == expected.weights_id
+    assert b"".join(candidate.encode_payload(scales)) == b"".join(expected.encode_payload(scales))
+    fingerprints = candidate.compute_fingerprints(expand_key(bytes(32)))
+    np.testing.assert_array_equal(fingerprints, compute_fingerprints(bytes(32), total, layout))
+
+
 def test_malformed_term_is_refused_and_its_range_can_be_applied_again(job):
     numerics, state, scales, (total, *_) = job
     segments, data = range(numerics.layout.segment_count), pack_integers(total)

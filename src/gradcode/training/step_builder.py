@@ -121,14 +121,15 @@ class StepBuilder:
         self._packed_total: list[PackedRange] = []
 
     def apply_range(
-        self, segments: range, terms: Sequence[Summand]
+        self, segments: range, terms: Sequence[Summand], is_stored_form: bool = False
     ) -> list[tuple[int, memoryview]]:
         """Apply the sum of terms. Return the index and data of each update chunk that it completes.
 
         Each term holds exactly the given segments. If one does not, raise ValueError and count the
-        range as not applied, so that it may be applied again.
+        range as not applied, so that it may be applied again. is_stored_form says that the only
+        term is a total that a coordinator has packed. The candidate then refers to its bytes.
         """
-        completed = self._add_range(segments, terms)
+        completed = self._add_range(segments, terms, is_stored_form)
         if self._numerics.needs_whole_total and completed:
             self._apply_clipped_total()
         return self._digest_chunks(completed)
@@ -146,13 +147,25 @@ class StepBuilder:
             self._step.energies[segments.start : segments.stop],
         )
 
-    def _add_range(self, segments: range, terms: Sequence[Summand]) -> list[int]:
+    def _add_range(
+        self, segments: range, terms: Sequence[Summand], is_stored_form: bool
+    ) -> list[int]:
         """Return the indexes of the chunks that this range was the last to be needed for."""
         if not (terms and 0 <= segments.start < segments.stop <= len(self._is_applied)):
             raise ValueError(f"cannot apply {len(terms)} terms to segments {segments}")
         reader = TermReader(terms, self._numerics.layout.get_length(segments))
         mean_squares = np.zeros_like(self._line_mean_squares)
-        parts = [self._apply_tile(tile, reader, mean_squares) for tile in split_tiles(segments)]
+        parts = []
+        for tile in split_tiles(segments):
+            if is_stored_form:
+                start = reader.cursors[0, 0]
+                self._apply_tile(tile, reader, EMPTY.data, mean_squares)
+                (total,) = reader.buffers
+                data = memoryview(total)[start : reader.cursors[0, 0]]  # type: ignore[arg-type]
+            else:
+                space = self._optimizer.get_packing_buffer(tile)
+                data = np.array(space[: self._apply_tile(tile, reader, space, mean_squares)]).data
+            parts.append(PackedRange(tile, data))
         reader.check_end()
         with self._lock:
             if self._is_applied[segments.start : segments.stop].any():
@@ -197,9 +210,8 @@ class StepBuilder:
         is_deferred = self._numerics.needs_whole_total
 
         def add_range(start: int, stop: int) -> None:
-            completed = self._add_range(
-                range(start, stop), [vector[offsets[start] : offsets[stop]]]
-            )
+            term = vector[offsets[start] : offsets[stop]]
+            completed = self._add_range(range(start, stop), [term], isinstance(term, memoryview))
             if not is_deferred:
                 self._digest_chunks(completed)
 
@@ -229,10 +241,14 @@ class StepBuilder:
         )
 
     def _apply_tile(
-        self, segments: range, reader: TermReader, mean_squares: NDArray[np.float64]
-    ) -> PackedRange:
+        self,
+        segments: range,
+        reader: TermReader,
+        space: memoryview,
+        mean_squares: NDArray[np.float64],
+    ) -> int:
+        """Pack the total into space, unless that is empty, and return its size there."""
         raise_if_cancelled()
-        space = self._optimizer.get_packing_buffer(segments)
         numerics, is_deferred = self._numerics, self._numerics.needs_whole_total
         signal, weights = EMPTY, numerics.layout.get_weight_slice(segments)
         if is_deferred or len(mean_squares):
@@ -253,7 +269,7 @@ class StepBuilder:
                 numerics.axes.measure_lines(signal, self._scales, segments),
                 out=mean_squares,
             )
-        return PackedRange(segments, np.array(space[:size]).data)
+        return size
 
     def _remove_coarse_noise(self, segments: range, signal: FloatArray) -> None:
         """Zero the noise that open gates have passed at a coarse scale. It would raise levels."""

@@ -365,11 +365,12 @@ class OwnerCore:
             return
         builder, segments, inputs = step.builder, step.segments[index], item.list_inputs()
         step.started.add(index)
+        is_stored_form = item.total is not None  # A relay's term may be packed differently.
 
         def apply_slice() -> tuple[AppliedRange, bytes] | None:
             if step.builder is not builder:
                 return None
-            builder.apply_range(segments, inputs)
+            builder.apply_range(segments, inputs, is_stored_form)
             return None if self._numerics.needs_whole_total else _read_slice(builder, segments)
 
         is_urgent = item.route.owner == self._name
@@ -407,7 +408,7 @@ class OwnerCore:
     ) -> None:
         item, plan = step.slices[index], step.plan
         self.updates.add_blob(digest.hex(), applied.update)
-        item.total = applied.total_parts  # This frees a received buffer.
+        item.total = applied.total_parts  # The leader stages the buffers of its candidate.
         route = item.route
         if index not in step.unpublished:
             return
