@@ -2,9 +2,10 @@
 
 import numpy as np
 
-from gradcode._native import multiply_matrices
+from gradcode._native import MIN_PARALLEL_OPERATIONS, kernels, multiply_matrices
 from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import SIZE_UNIT, estimate_density, try_multiply_sparse
+from gradcode.common.parallel import raise_if_cancelled
 from gradcode.schema.task import FloatArray
 
 # Beyond these limits, packing costs more than the skipped terms (journal/design/worker-step.md).
@@ -30,7 +31,7 @@ def _try_padded_product(
 ) -> bool:
     if padding := -len(b) % SIZE_UNIT:
         a, b = np.pad(a, ((0, 0), (0, padding))), np.pad(b, ((0, padding), (0, 0)))
-    row = np.full(b.shape[1], -0.0, np.float32) if bias is None else np.ascontiguousarray(bias)
+    row = np.full(b.shape[1], -0.0, np.float32) if bias is None else bias
     addend = np.broadcast_to(row, out.shape)
     return try_multiply_sparse(np.ascontiguousarray(a), b, out, addend, _workspace)
 
@@ -39,6 +40,11 @@ def multiply_adaptively(
     a: FloatArray, b: FloatArray, out: FloatArray, bias: FloatArray | None = None
 ) -> FloatArray:
     """Write the values of multiply_matrices to out and return it."""
+    bias = None if bias is None else np.ascontiguousarray(bias, np.float32)
     if _is_sparse_faster(a, b) and _try_padded_product(a, b, out, bias):
         return out
-    return multiply_matrices(a, b, out, bias=bias)
+    if a.size * b.shape[1] >= MIN_PARALLEL_OPERATIONS:
+        return multiply_matrices(a, b, out, bias=bias)
+    raise_if_cancelled()  # The setup for threads would take longer than a small product.
+    kernels.multiply_matrices(a, b, out, bias, False, False, 1.0)
+    return out

@@ -14,7 +14,7 @@ from gradcode._native.arrays import Workspace
 from gradcode._native.kernels import SCREEN_PANEL_COLUMNS, SCREEN_SLACK_DIVISOR
 from gradcode._native.pool import ArrayPool
 from gradcode._native.sparse import try_multiply_masked
-from gradcode.common.parallel import run_in_chunks
+from gradcode.common.parallel import run_in_chunks, run_in_ranges
 from gradcode.schema.task import FloatArray
 
 MIN_CHUNK_ROWS = 16
@@ -86,7 +86,7 @@ class Screen:
             column_statistics = self._column_norms[columns], self._column_offsets[columns]
             screen_outputs(panels, *column_statistics, multiplier, out[:, columns], energies)
 
-        run_in_chunks(round_samples, len(a), MIN_CHUNK_ROWS)
+        run_in_ranges(round_samples, len(a), MIN_CHUNK_ROWS)
         run_in_chunks(screen_panels, -(-out.shape[1] // SCREEN_PANEL_COLUMNS))
         if not try_multiply_masked(a, matrix, out, multiplier, out, workspace):
             return None

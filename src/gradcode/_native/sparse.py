@@ -22,7 +22,7 @@ from gradcode._native.kernels import (
     SPARSE_INT16,
     SPARSE_TILE_ROWS,
 )
-from gradcode.common.parallel import Chunk, run_chunks, run_in_chunks, split_chunks
+from gradcode.common.parallel import Chunk, run_chunks, run_in_chunks, run_in_ranges, split_chunks
 from gradcode.schema.task import FactoredMatrix, FloatArray
 
 SIZE_UNIT = 32  # Divides the sizes of a weight matrix.
@@ -97,7 +97,7 @@ def _run_sparse_product(
     column_count, results = b.shape[1], []
     tile_count, size, _ = kernels.get_packed_sizes(len(a), len(b), sparse_format, column_count)
     tiles = workspace.get_array("sparse tiles", (size,), np.uint8)
-    run_in_chunks(
+    run_in_ranges(
         partial(kernels.pack_sparse_tiles, a, sparse_format, tiles), tile_count, MIN_PACKED_COUNT
     )
 
@@ -153,23 +153,31 @@ def try_multiply_masked(
     group_count, block_count = -(-len(a) // 32), -(-len(b) // MASKED_FLOAT_DEPTH)
     shape, peaks = (block_count, group_count, MASKED_FLOAT_DEPTH, 32), []
     groups = workspace.get_array("sample groups", shape)
-    run_in_chunks(partial(kernels.pack_sample_groups, a, groups), block_count)
+    run_in_ranges(partial(kernels.pack_sample_groups, a, groups), block_count)
 
     def multiply_columns(start: int, stop: int) -> None:
         columns = _get_columns(start, stop)
         operands = b[columns], out[columns], multiplier, mask[columns]
         peaks.append(kernels.multiply_masked_float(groups, *operands))
 
-    run_in_chunks(
-        multiply_columns, -(-b.shape[1] // COLUMN_UNIT), 1, MASKED_UNIT_COUNT // COLUMN_UNIT
-    )
-    max_term = kernels.measure_magnitudes(a)[1] * float(np.max(peaks))
+    unit_count, magnitudes = -(-b.shape[1] // COLUMN_UNIT), list[tuple[float, float]]()
+    chunks = split_chunks(multiply_columns, unit_count, 1, MASKED_UNIT_COUNT // COLUMN_UNIT)
+    run_chunks([*chunks, lambda: magnitudes.append(kernels.measure_magnitudes(a))])
+    max_term = magnitudes[0][1] * float(np.max(peaks))
     return len(b) * max_term * max(abs(multiplier), 1) < MAX_SUM_MAGNITUDE
 
 
-def are_zero_terms_neutral(a: FloatArray, b: FloatArray) -> bool:
+def are_zero_terms_neutral(
+    a: FloatArray, b: FloatArray, other_chunks: Sequence[Chunk] = ()
+) -> bool:
     """Return whether skipping zeros certainly changes no bit of the float32 product a.T @ b."""
-    (a_min, a_max), (b_min, b_max) = kernels.measure_magnitudes(a), kernels.measure_magnitudes(b)
+    magnitudes: list[tuple[float, float]] = []
+
+    def measure_matrix(matrix: FloatArray) -> None:
+        magnitudes.append(kernels.measure_magnitudes(matrix))
+
+    run_chunks([partial(measure_matrix, a), partial(measure_matrix, b), *other_chunks])
+    (a_min, a_max), (b_min, b_max) = magnitudes  # The result is symmetric.
     return isfinite(a_max + b_max) and a_min * b_min >= MIN_TERM_MAGNITUDE
 
 

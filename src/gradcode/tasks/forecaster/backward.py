@@ -17,7 +17,6 @@ from gradcode._native.sparse import (
     try_multiply_masked,
     try_multiply_sparse,
 )
-from gradcode.common.parallel import run_chunks
 from gradcode.schema.config import Precision
 from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
 from gradcode.tasks.forecaster import sparsity
@@ -75,15 +74,14 @@ class BackwardPass:
         self, name: str, inputs: FloatArray, slopes: FloatArray, has_sparse_slopes: bool
     ) -> FactoredMatrix | None:
         """Return the factors of _compute_matrix_gradient's result, or None if a bit may differ."""
-        if not are_zero_terms_neutral(inputs, slopes):
-            return None
-        if self._meter:
-            self._meter.measure_product(inputs, slopes)
         sparse, dense = (slopes, inputs) if has_sparse_slopes else (inputs, slopes)
         factors, packing = prepare_factors(
             sparse.T, dense, has_sparse_slopes, self._workspace, name, "float32"
         )
-        run_chunks(packing)
+        if not are_zero_terms_neutral(inputs, slopes, packing):
+            return None
+        if self._meter:
+            self._meter.measure_product(inputs, slopes)
         return factors
 
     def propagate_output(self, slopes: FloatArray) -> NamedParts:

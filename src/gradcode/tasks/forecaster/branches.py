@@ -163,7 +163,8 @@ class BranchResolver:
         ]
         jump_energy = fsum(sum_row_squares(state[samples]) * [fsum(jump * jump) for jump in jumps])
         # A quarter of the samples usually has enough energy to show that the jumps are small.
-        for count in len(state) // 4 + 1, len(state):
+        may_be_small = self._jump_limit or not jump_energy
+        for count in (len(state) // 4 + 1, len(state)) if may_be_small else ():
             energies = sum_row_squares(state[:count]) * sum_row_squares(hidden_gradient[:count])
             if jump_energy <= self._jump_limit * self._jump_limit * energies.cumsum()[-1]:
                 return
