@@ -86,3 +86,15 @@ def test_the_initial_moments_are_released_before_a_snapshot_is_read(stored_run, 
     asyncio.run(Standby(replica, lambda: None).advance_job(job, 4))
     (record,) = stored.read_records(spec.job_id, 4, 4, wait=False)
     assert (replica.read_snapshot.await_count, job.checkpoint.weights_id) == (1, record.weights_id)
+
+
+def test_reserved_states_are_freed_once_the_job_has_ended(stored_run, monkeypatch):
+    monkeypatch.setattr("gradcode._native.pool.MIN_POOLED_SIZE", 0)
+    stored = StoredCluster(RunDirectory(stored_run))
+    record, standby = stored.read_ledger(None).job, Standby(AsyncMock(), lambda: None)
+    standby._job = load_job(record.spec, stored.open_input_reader(record.spec))
+    optimizer = standby._job.resources.numerics.optimizer
+    optimizer.reserve_states()
+    for state, idle_count in ("running", 3), ("finished", 0):
+        asyncio.run(standby._write_snapshot(replace(record, state=state)))
+        assert len(optimizer._weight_pool._idle) == len(optimizer._moment_pool._idle) == idle_count

@@ -77,6 +77,7 @@ class LoadedJob:
     # The dataset's blobs that the join test reads, if a worker cannot read them without a secret.
     probe_blobs: dict[str, Buffer] = field(default_factory=dict)
     snapshot_version: int = 0
+    released_version: int = -1  # At the last call of release_step_memory.
     current_at: float = -math.inf  # A time at which the log had no version after checkpoint.
     checkpoint_changed: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -145,6 +146,13 @@ def release_idle_memory(job: LoadedJob) -> None:
     trim_heap()
     job.resources.numerics.release_idle_shards()
     job.resources.numerics.optimizer.reserve_states()
+
+
+def release_step_memory(job: LoadedJob) -> None:
+    """Free all but the last version of an ended job. A restore for an export needs the memory."""
+    job.checkpoint.state.moments.apply_obsolete_steps()
+    job.resources.numerics.optimizer.release_idle_states()
+    trim_heap()
 
 
 def release_memory_for_restore(job: LoadedJob) -> None:
@@ -413,6 +421,9 @@ class Standby:
             job.snapshot_version = version
             if storage.keep_versions is not None:
                 await self._replica.prune_blobs(job_id, version - storage.keep_versions + 1)
+        if record.has_ended and job.released_version < version:
+            job.released_version = version
+            await asyncio.to_thread(release_step_memory, job)
 
     async def _validate_model(self, is_validator: Callable[[], bool], record: JobRecord) -> None:
         job = self._find_loaded_job(record)
