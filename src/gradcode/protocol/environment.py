@@ -13,8 +13,17 @@ from gradcode.training.chain import Checkpoint
 Result = TypeVar("Result")
 # Each executor has its own threads, so a long gradient never delays an encoding. The kernels
 # of "gradient" use all cores; those of "audit" use one, and several run at once.
+# "deferred_optimizer" is the exception: it runs on the threads that "optimizer" leaves idle.
 Executor = Literal[
-    "gradient", "audit", "coding", "update", "optimizer", "check", "signature", "batch"
+    "gradient",
+    "audit",
+    "coding",
+    "update",
+    "optimizer",
+    "deferred_optimizer",
+    "check",
+    "signature",
+    "batch",
 ]
 
 

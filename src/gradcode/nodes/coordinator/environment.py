@@ -12,9 +12,10 @@ from gradcode.common.parallel import get_thread_count
 from gradcode.jobs.reader import HistoryError, restore_checkpoint
 from gradcode.nodes.coordinator.audit_pool import count_audit_processes
 from gradcode.nodes.coordinator.control_log import ControlLog
+from gradcode.nodes.coordinator.owner_environment import CoordinatorEnvironment
 from gradcode.nodes.coordinator.staging import PayloadStager
 from gradcode.nodes.coordinator.standby import LoadedJob
-from gradcode.nodes.runtime import Network, NodeEnvironment
+from gradcode.nodes.runtime import Network
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.evidence.recomputer import has_concurrent_audits
 from gradcode.schema.records import ControlState, VersionRecord
@@ -46,7 +47,7 @@ class TrafficMeter:
         return self._taken[0] - previous[0], self._taken[1] - previous[1]
 
 
-class LeadershipEnvironment(NodeEnvironment):
+class LeadershipEnvironment(CoordinatorEnvironment):
     """Implements protocol.environment.LeaderEnvironment for one term."""
 
     def __init__(
@@ -67,7 +68,6 @@ class LeadershipEnvironment(NodeEnvironment):
                 "gradient": 1,
                 "audit": self.audit_thread_count,
                 "coding": thread_count,
-                "optimizer": thread_count,
                 "check": max(2, thread_count // 2),
                 "signature": 1,
             },

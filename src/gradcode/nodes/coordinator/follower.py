@@ -5,11 +5,11 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from gradcode.common.hashing import Buffer
-from gradcode.common.parallel import get_thread_count
+from gradcode.nodes.coordinator.owner_environment import CoordinatorEnvironment
 from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import LoadedJob, Standby
 from gradcode.nodes.links import CoordinatorLinks
-from gradcode.nodes.runtime import Network, NodeEnvironment
+from gradcode.nodes.runtime import Network
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.messages import LEADER, CopyOffer, Message, OwnerOrder, Term, Total
 from gradcode.protocol.owner.core import OwnedStep, OwnerCore
@@ -18,14 +18,13 @@ from gradcode.storage.replica import Replica
 TICK_SECONDS, IDLE_TICK_SECONDS = 0.01, 0.1
 
 
-class FollowerEnvironment(NodeEnvironment):
+class FollowerEnvironment(CoordinatorEnvironment):
     """Implements protocol.environment.OwnerEnvironment."""
 
     def __init__(
         self, credentials: Credentials, network: Network, replica: Replica, job_id: str
     ) -> None:
-        count = get_thread_count()
-        super().__init__(credentials, network, {"optimizer": count, "check": max(2, count // 2)})
+        super().__init__(credentials, network, {"check": 2})
         self._write_blob = partial(replica.write_local_blob, stream=job_id)
         self._set_pending_entries = partial(replica.set_pending_entries, job_id)
         self._writes: set[asyncio.Task[str]] = set()

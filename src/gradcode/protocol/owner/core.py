@@ -14,7 +14,7 @@ from gradcode.common.hashing import Buffer, compute_joint_digest, compute_short_
 from gradcode.common.spans import record_span
 from gradcode.compression.packing import is_packed_vector, unpack_integers
 from gradcode.protocol.buffers import BlobCache, EarlyFrames
-from gradcode.protocol.environment import OwnerEnvironment
+from gradcode.protocol.environment import Executor, OwnerEnvironment
 from gradcode.protocol.manifests import MIN_LARGE_UPDATE_BYTES, count_retained_updates, list_slices
 from gradcode.protocol.messages import (
     KEY_PREFIX_SIZE,
@@ -373,9 +373,9 @@ class OwnerCore:
             builder.apply_range(segments, inputs, is_stored_form)
             return None if self._numerics.needs_whole_total else _read_slice(builder, segments)
 
-        is_urgent = item.route.owner == self._name
+        executor: Executor = "optimizer" if item.route.owner == self._name else "deferred_optimizer"
         finish = partial(self._finish_slice, step, builder, index)
-        self._environment.submit("optimizer" if is_urgent else "check", apply_slice, finish)
+        self._environment.submit(executor, apply_slice, finish)
 
     def _finish_slice(
         self,
