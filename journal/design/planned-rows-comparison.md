@@ -24,3 +24,5 @@ No version stored a wrong target. Some refusals follow the documented rules.
 The records stay. Against them: 79 sequences that 4197722 refuses are now wrong, as 77 of them are in 0.4.0. Of the 133 wrong ones, 130 have
 a plan that keeps its elapsed days ([bug](../bugs/data/extended-plan-overwrites-actual-values.md)). They were not all traced to a known bug.
 A covariate table keeps each row, and needs no such records.
+
+Release 0.5.0 [deleted them](plans-in-covariate-tables.md).

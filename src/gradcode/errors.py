@@ -45,7 +45,7 @@ class DatasetError(InputError):
 
 
 class SettingsError(InputError):
-    """A key of the job makes a table unreadable that the dataset's own formats read."""
+    """A key of the job, or its absence, makes `prepare` refuse a valid table."""
 
 
 class StoreUnavailable(GradcodeError, OSError):

@@ -212,6 +212,10 @@ def remove_mean_column(path):
     return "".join(line.rpartition(",")[0] + "\n" for line in lines)
 
 
+def format_covariate_option(*paths):
+    return f"--set=data.covariate_paths={json.dumps(paths)}"
+
+
 def read_targets(location):
     panel = (dataset := find_dataset(location)).read_panel(0)
     return dataset.read_values(panel, slice(None), panel.starts.min(), panel.ends.max())[0]
@@ -220,25 +224,49 @@ def read_targets(location):
 @pytest.mark.parametrize("release", ESTIMATING_RELEASES)
 def test_sum_dataset_skips_a_stored_file_and_adds_a_new_one(digests):
     for name in ("shipments-2.csv", "shipments-3.csv"):
-        assert main(["prepare", name, "sums", "--append"]) == 0
+        assert main(["prepare", name, "sums", "--append", format_covariate_option(name)]) == 0
     np.testing.assert_array_equal(read_targets("sums"), read_targets("appended-sums"))
 
 
 @pytest.mark.parametrize("release", ["0.4.1"])
-def test_dataset_with_planned_rows_takes_an_append(digests):
-    assert main(["prepare", "weekly-3.csv", "weekly-sums", "--append"]) == 0
+def test_upgrade_step_gives_the_released_append_and_its_forecasts(digests):
+    option = format_covariate_option("weekly-1.csv", "weekly-2.csv", "weekly-3.csv")
+    append = ["prepare", "weekly-3.csv", "weekly-sums", "--append"]
+    pointer = Path("weekly-sums/dataset.json").read_bytes()
+    assert main(append) == main([*append, option]) == 2
+    assert Path("weekly-sums/dataset.json").read_bytes() == pointer
+    replace_current_week("weekly-sums")
+    assert main([*append, option]) == 0
     np.testing.assert_array_equal(read_targets("weekly-sums"), read_targets("appended-weekly-sums"))
+    predict = ["predict", "weekly/model"]
+    assert main([*predict, "--data=weekly-sums", "--output=actual.csv", option]) == 0
+    assert main([*predict, "--data=appended-weekly-sums", "--output=expected.csv"]) == 0
+    check_forecast("actual.csv", "expected.csv")
+
+
+def replace_current_week(dataset):
+    """The upgrade step of 0.5.0 for a plan that shares the week of the last target."""
+    lines = [
+        line
+        for name in ("weekly-1.csv", "weekly-2.csv")
+        for line in Path(name).read_text().splitlines(keepends=True)[1:]
+        if line.split(",")[1] >= "2024-10-07" and line.split(",")[2]
+    ]
+    Path("week.csv").write_text("".join(["unique_id,ds,y,promotion\n", *lines]))
+    option = format_covariate_option("weekly-3.csv")
+    assert main(["prepare", "week.csv", dataset, "--append", "--replace", option]) == 0
 
 
 @pytest.mark.parametrize("release", ["0.4.1"])
 @pytest.mark.long
 def test_night_continues_the_state_directory(digests):
-    options = "weekly.toml", "--state-dir=state", "--workers=4", "--attempts=1"
-    run_command("night", *options, "--night=2030-01-02", "--data=weekly-3.csv")
+    replace_current_week("state/dataset")
+    options = ["weekly.toml", "--state-dir=state", "--workers=4", "--attempts=1"]
+    options += [format_covariate_option("weekly-3.csv"), "--night=2030-01-02"]
+    run_command("night", *options, "--data=weekly-1.csv", "--data=weekly-3.csv")
     assert Path("state/current").resolve() == Path("state/nights/2030-01-02/model").resolve()
-    np.testing.assert_array_equal(
-        read_targets("state/dataset"), read_targets("appended-weekly-sums")
-    )
+    expected = read_targets("appended-weekly-sums")
+    np.testing.assert_array_equal(read_targets("state/dataset"), expected)
 
 
 @pytest.mark.parametrize("source", ["history.csv", "dataset"])

@@ -310,15 +310,20 @@ def iterate_shipment_rows(rng, days):
         yield from ((f"lane-{lane}", day, target, int(day % 11 == 0)) for target in targets)
 
 
+def run_prepare(table, *arguments):
+    """Releases up to 0.4.1 ran it without the covariate table, and stored the planned rows."""
+    run_command("prepare", table, *arguments, f'--set=data.covariate_paths=["{table}"]')
+
+
 def write_sum_datasets(rng):
     """appended-sums is the result of appending shipments-3.csv to sums."""
     for index, days in enumerate([range(100), range(100, 110), range(110, 120)], 1):
         rows = iterate_shipment_rows(rng, days)
         write_table(f"shipments-{index}.csv", ["unique_id", "ds", "y", "holiday"], rows)
-    run_command("prepare", "shipments-1.csv", "sums", "--job=shipments.toml")
-    run_command("prepare", "shipments-2.csv", "sums", "--append")
+    run_prepare("shipments-1.csv", "sums", "--job=shipments.toml")
+    run_prepare("shipments-2.csv", "sums", "--append")
     shutil.copytree("sums", "appended-sums")
-    run_command("prepare", "shipments-3.csv", "appended-sums", "--append")
+    run_prepare("shipments-3.csv", "appended-sums", "--append")
 
 
 def write_weekly_datasets(rng):
@@ -334,10 +339,10 @@ def write_weekly_datasets(rng):
             if days.start <= day < days.stop + 18
         ]
         write_table(f"weekly-{index}.csv", ["unique_id", "ds", "y", "promotion"], rows)
-    run_command("prepare", "weekly-1.csv", "weekly-sums", "--job=weekly.toml")
-    run_command("prepare", "weekly-2.csv", "weekly-sums", "--append")
+    run_prepare("weekly-1.csv", "weekly-sums", "--job=weekly.toml")
+    run_prepare("weekly-2.csv", "weekly-sums", "--append")
     shutil.copytree("weekly-sums", "appended-weekly-sums")
-    run_command("prepare", "weekly-3.csv", "appended-weekly-sums", "--append")
+    run_prepare("weekly-3.csv", "appended-weekly-sums", "--append")
 
 
 def write_night_state():
@@ -345,7 +350,8 @@ def write_night_state():
     Path("state/incoming").mkdir(parents=True)
     shutil.copy("weekly-2.csv", "state/incoming")
     options = ["--state-dir=state", "--night=2030-01-01", "--workers=4", "--data=weekly-1.csv"]
-    run_command("night", "weekly.toml", *options)
+    paths = '--set=data.covariate_paths=["weekly-1.csv", "weekly-2.csv"]'
+    run_command("night", "weekly.toml", *options, paths)
     for path in Path("state").glob("nights/*/runs/*/logs"):
         shutil.rmtree(path)
     for path in [*Path("state").rglob("report.html"), *Path("state").rglob("etcd.log")]:
@@ -394,6 +400,7 @@ def write_archive(archive_path):
     for output, (run, data) in FORECASTS.items():
         options = ["--run-model-code"] if run.startswith("pytorch") else []
         options += ["--job=calendar.toml"] * (run == "calendar")
+        options += ['--set=data.covariate_paths=["weekly-2.csv"]'] * (run == "weekly")
         run_command("predict", f"{run}/model", f"--data={data}", f"--output={output}", *options)
     addresses = [f"--coordinator=east=127.0.0.1:{port}" for port in (7000, 7010, 7020)]
     run_command("init", "cluster", *addresses)

@@ -51,7 +51,7 @@ def convert_to_release_0_4_0(location):
     """Remove what only later releases record about the rows of the dataset at location."""
     pointer = json.loads((path := location / "dataset.json").read_text())
     keys = "night_file_lists", "records_night_tables", "daily_row_count", "closing_times"
-    keys += "static_spellings", "day_bounds", "records_day_bounds", "weekly_profile", "planned_rows"
+    keys += "static_spellings", "day_bounds", "records_day_bounds", "weekly_profile", "omits_plans"
     records = read_added_files(str(location), pointer.get("file_lists", ()))
     fields = {"has_replaced_sums": None, "replacement_number": 0, "replacement_timestamp": None}
     records = [replace(record, **fields) for record in records]

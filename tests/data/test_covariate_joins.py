@@ -2,7 +2,7 @@
 
 import logging
 import random
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from datetime import UTC, date, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -11,7 +11,6 @@ import pytest
 from data.data_fixtures import (
     HEADER,
     build_rows,
-    convert_to_release_0_4_0,
     create_spec,
     forecast_table,
     get_date,
@@ -25,7 +24,6 @@ from data.data_fixtures import (
 from data.test_covariate_tables import join_table, read_column
 
 from gradcode.dataset.covariate_join import JoinedDataset
-from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_blob_reader
@@ -395,47 +393,6 @@ def test_keys_of_a_covariate_table_that_are_equal_numbers_are_refused(tmp_path):
         join_dataset(tmp_path, history, **data)
 
 
-def write_nightly_table(path, days, last_target_day, planned_value):
-    rows = [
-        ("a", get_date(day), *((5, 0) if day <= last_target_day else ("", planned_value)))
-        for day in days
-    ]
-    return write_csv(path, rows, (*HEADER, "x"))
-
-
-@pytest.mark.parametrize(
-    ("days", "last_target_day", "period"),
-    [(range(71, 84), 71, "2024-03-11"), ([80], 0, "2024-03-18"), ([74], 0, "2024-03-11")],
-)
-def test_revision_of_a_part_of_a_summed_week_is_refused(tmp_path, days, last_target_day, period):
-    first, location = (
-        write_nightly_table(tmp_path / "1.csv", range(84), 70, 1),
-        tmp_path / "dataset",
-    )
-    prepare_table(first, location, frequency="week", duplicates="sum", future_columns=("x",))
-    convert_to_release_0_4_0(location)  # Later releases record the planned rows.
-    revision = write_nightly_table(tmp_path / "2.csv", days, last_target_day, 0)
-    with pytest.raises(InputError, match=f"'x' = .* {period}.*data.covariate_paths"):
-        run_command("prepare", revision, location, "--append")
-    whole = write_nightly_table(tmp_path / "3.csv", range(70, 84), 71, 0)
-    run_command("prepare", whole, location, "--append", "--replace")
-    assert read_column(find_dataset(str(location)), 10, 12).tolist() == [[0, 0]]
-
-
-def test_nightly_appends_keep_an_unchanged_plan_and_revise_whole_weeks(tmp_path):
-    first, location = (
-        write_nightly_table(tmp_path / "0.csv", range(84), 69, 0),
-        tmp_path / "dataset",
-    )
-    prepare_table(first, location, frequency="week", duplicates="sum", future_columns=("x",))
-    for day in range(70, 74):
-        table = write_nightly_table(tmp_path / f"{day}.csv", range(day, 84), day, 0)
-        run_command("prepare", table, location, "--append")
-    table = write_nightly_table(tmp_path / "plan.csv", range(77, 84), 0, 1)
-    run_command("prepare", table, location, "--append")
-    assert read_column(find_dataset(str(location)), 10, 12).tolist() == [[0, 1]]
-
-
 @pytest.mark.parametrize("is_append", [False, True])
 @pytest.mark.parametrize("second_id", ["a", "b"])
 def test_second_spelling_of_a_number_is_accepted_only_from_the_same_series(
@@ -453,29 +410,3 @@ def test_second_spelling_of_a_number_is_accepted_only_from_the_same_series(
         options = [tmp_path / "table", tmp_path / "other", "--set=data.static_columns=['depot']"]
     with nullcontext() if second_id == "a" else pytest.raises(InputError, match="has both"):
         run_command("prepare", *options)
-
-
-def append_days_of_a_varying_week(directory, restates_plan):
-    def write_rows(name, days, last_target_day):
-        rows = [
-            ("a", get_date(d), 5 if d <= last_target_day else "", int(d % 7 == 2)) for d in days
-        ]
-        return write_csv(directory / name, rows, (*HEADER, "x"))
-
-    data = {"frequency": "week", "duplicates": "sum", "future_columns": ("x",)}
-    prepare_table(write_rows("0.csv", range(84), 69), location := directory / "dataset", **data)
-    with suppress(InputError):
-        for day in range(70, 77):
-            table = write_rows(f"{day}.csv", range(day, 84 if restates_plan else day + 1), day)
-            run_command("prepare", table, location, "--append")
-    dataset = find_dataset(str(location))
-    assert dataset.manifest.end - dataset.manifest.start == 11
-    np.testing.assert_allclose(read_column(dataset, 10, 11), [[1 / 7]])
-
-
-def test_targets_replace_the_plan_of_a_week_day_by_day(tmp_path):
-    append_days_of_a_varying_week(tmp_path, restates_plan=False)
-
-
-def test_unchanged_plan_that_varies_within_the_week_can_be_appended_again(tmp_path):
-    append_days_of_a_varying_week(tmp_path, restates_plan=True)

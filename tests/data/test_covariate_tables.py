@@ -15,7 +15,6 @@ from data.data_fixtures import (
     export_model,
     get_date,
     open_task,
-    prepare_rows,
     read_csv,
     run_command,
     write_csv,
@@ -23,10 +22,11 @@ from data.data_fixtures import (
 )
 from msgspec.structs import replace
 
-from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
 from gradcode.ingest import covariate_tables
+from gradcode.ingest.sources import resolve_dataset
 from gradcode.job_file import load_job_config
+from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.forecast_model import load_model
 from gradcode.tasks.forecast_predict import predict_table
@@ -249,19 +249,12 @@ SUM_ROWS = [("a", get_date(day), 5, 0) for day in range(30)]
 SUM_OPTIONS = {"duplicates": "sum", "future_columns": ("x",)}
 
 
-@pytest.mark.parametrize(("old_target", "new_target"), [("", ""), ("", 5), (5, "")])
-def test_appended_revision_replaces_a_value_in_a_dataset_of_sums(tmp_path, old_target, new_target):
-    prepare_rows(
-        tmp_path, [*SUM_ROWS, ("a", get_date(30), old_target, 3)], SUM_HEADER, **SUM_OPTIONS
-    )
-    table = write_csv(tmp_path / "revision.csv", [("a", get_date(30), new_target, 1)], SUM_HEADER)
-    run_command("prepare", table, tmp_path / "out", "--append")
-    assert read_column(find_dataset(str(tmp_path / "out")), 30, 31).tolist() == [[1]]
-
-
 def test_planned_values_of_one_table_are_not_averaged(tmp_path):
+    def read_table(rows):
+        config = DataConfig(write_csv(tmp_path / "table.csv", rows, SUM_HEADER), **SUM_OPTIONS)
+        return resolve_dataset(config, tmp_path / "out")[0]
+
     rows = [*SUM_ROWS, ("a", get_date(30), "", 3), ("a", get_date(30), "", 0)]
     with pytest.raises(InputError, match="2024-01-31 in which 'x' is both 0 and 3"):
-        prepare_rows(tmp_path, rows, SUM_HEADER, **SUM_OPTIONS)
-    dataset = prepare_rows(tmp_path, [*rows, ("a", get_date(30), 5, 1)], SUM_HEADER, **SUM_OPTIONS)
-    assert read_column(dataset, 30, 31).tolist() == [[1]]
+        read_table(rows)
+    assert read_column(read_table([*rows, ("a", get_date(30), 5, 1)]), 30, 31).tolist() == [[1]]

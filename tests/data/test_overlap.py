@@ -202,11 +202,11 @@ def test_equal_bytes_in_other_partitions_are_other_rows(dataset):
 
 
 def test_file_without_targets_is_applied_again(tmp_path):
-    header, data = (*HEADER, "promotion"), {"duplicates": "sum", "future_columns": ("promotion",)}
-    prepare_rows(tmp_path, [(*row, 0) for row in HISTORY], header, **data)
+    header, data = (*HEADER, "region"), {"duplicates": "sum", "static_columns": ("region",)}
+    prepare_rows(tmp_path, [(*row, "north") for row in HISTORY], header, **data)
     digests = []
-    for promotion in (1, 0, 1):
-        table = write_table(tmp_path / "plan.csv", [("a", get_date(30), None, promotion)], header)
+    for region in ("south", "north", "south"):
+        table = write_table(tmp_path / "regions.csv", [("a", get_date(30), None, region)], header)
         run_command("prepare", table, tmp_path / "out", "--append")
         digests.append(find_dataset(str(tmp_path / "out")).digest)
     assert digests[0] == digests[2] != digests[1]
@@ -284,7 +284,6 @@ def test_window_of_daily_files_replaces_the_last_period(tmp_path):
     dataset.assert_rows(build_rows(days=range(37)))
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="An append has one rule for all files")
 def test_directory_with_a_corrected_week_gains_a_day_of_its_last_week(tmp_path):
     dataset = SummedDataset(tmp_path, build_rows(days=range(14)), frequency="week")
     write_table(tmp_path / "tables/week.csv", build_rows(days=range(14, 21)))
@@ -393,18 +392,3 @@ def test_append_to_sums_of_format_1_is_refused(tmp_path, options):
     )
     states = (f"{location}@{old.digest}", str(location))
     assert [len(read_series(find_dataset(state))["a"]) for state in states] == [10, 11]
-
-
-def test_unchanged_plan_in_a_growing_directory_replaces_no_later_value(tmp_path):
-    def append_row(name, day, target, promotion, *options):
-        row = ("a", get_date(day), target, promotion)
-        write_table(tmp_path / "tables" / name, [row], (*HEADER, "promotion"))
-        run_command("prepare", tmp_path / "tables", tmp_path / "out", *options or ["--append"])
-        dataset = find_dataset(str(tmp_path / "out"))
-        index = dataset.manifest.start + 1
-        return dataset.read_values(dataset.read_panel(0), slice(None), index, index + 1)[1].item()
-
-    settings = "--set=data.duplicates=sum", "--set=data.future_columns=['promotion']"
-    append_row("0.csv", 0, 5, 0, *settings)
-    assert [append_row("plan.csv", 1, None, value) for value in (1, 2, 1)] == [1, 2, 1]
-    assert [append_row(f"{day}.csv", day, 5, 0) for day in (1, 2)] == [0, 0]

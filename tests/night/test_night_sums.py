@@ -116,7 +116,8 @@ def test_first_night_skips_an_unchanged_url_whose_path_had_a_query(
     if is_upgraded:
         convert_to_release_0_4_0(nights.state / "dataset")
     digest = read_digest(nights)
-    assert (nights.run_night(1, f"--data={history_url}"), read_digest(nights)) == (0, digest)
+    expected = 2 if is_upgraded else 0  # Release 0.4.0 did not record that day.csv was added.
+    assert (nights.run_night(1, f"--data={history_url}"), read_digest(nights)) == (expected, digest)
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
@@ -135,9 +136,8 @@ def test_first_night_delivers_a_file_that_has_returned_to_earlier_bytes(
         assert read_targets(nights.state / "dataset") == index_rows(build_rows(), CORRECTION)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No query of a URL is stored")
 @pytest.mark.parametrize("suffix", ["?history.csv", ""])
-def test_first_night_delivers_a_url_that_has_returned_to_earlier_bytes(
+def test_first_night_refuses_a_url_that_has_returned_to_earlier_bytes(
     nights, tmp_path, export_url, suffix
 ):
     nights.job_file.write_text(SUMS)
@@ -145,8 +145,11 @@ def test_first_night_delivers_a_url_that_has_returned_to_earlier_bytes(
         write_table(tmp_path / "history.csv", rows)
         run_prepare(nights, url := export_url.removesuffix("?") + suffix)
     write_table(tmp_path / "history.csv", build_rows())
-    status = nights.run_night(1, f"--data={url}")
-    assert status == 2 or read_targets(nights.state / "dataset") == index_rows(build_rows())
+    digest = read_digest(nights)
+    assert (nights.run_night(1, f"--data={url}"), read_digest(nights)) == (2, digest)
+    run_prepare(nights, url, "--replace")
+    assert nights.run_night(1, f"--data={url}") == 0
+    assert read_targets(nights.state / "dataset") == index_rows(build_rows())
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])

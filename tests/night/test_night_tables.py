@@ -14,8 +14,6 @@ from data.data_fixtures import (
     prepare_table,
     write_csv,
 )
-from data.test_covariate_tables import read_column
-from data.test_planned_rows import count_promotion_days, write_days
 from mock_store import serve_directory
 from night import test_night_appends
 from night.test_night_appends import CORRECTION, index_rows, read_targets
@@ -25,7 +23,6 @@ from gradcode.dataset.reader import find_dataset, read_pointer
 
 nights = test_night_appends.nights
 SUMS = '[data]\nfrequency = "day"\nduplicates = "sum"\noverlap = "replace"'
-DAILY_PLANS = '[data]\nfrequency = "day"\nduplicates = "sum"\nfuture_columns = ["x"]\n'
 COVARIATES = '[data]\nfuture_columns = ["x"]\ncovariate_paths = ["{}"]'
 
 
@@ -362,11 +359,8 @@ def test_second_correction_of_a_sum_is_not_added_to_the_first(nights, tmp_path):
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
-@pytest.mark.parametrize("settings", ["[data]", SUMS, SUMS.partition("overlap")[0]])
-def test_planned_value_of_a_later_table_outlasts_a_new_plan(
-    nights, tmp_path, settings, is_upgraded
-):
-    nights.job_file.write_text(f'{settings}\nfuture_columns = ["promo"]')
+def test_planned_value_of_a_later_table_outlasts_a_new_plan(nights, tmp_path, is_upgraded):
+    nights.job_file.write_text('[data]\nfuture_columns = ["promo"]')
     header = *HEADER, "promo"
     overrides = write_csv(tmp_path / "overrides.csv", [("a", get_date(65), "", 1)], header)
     for night, days in enumerate([range(60), [60]], 1):
@@ -432,19 +426,6 @@ def test_only_files_with_the_times_of_an_overwritten_one_are_restored(nights, tm
         assert nights.run_night(night, f"--data={window}", f"--data={directory}") == 0
     targets = read_targets(nights.state / "dataset")
     assert [targets["a", str(get_date(day))] for day in (5, 50, 55)] == [777, 200, 100]
-
-
-def test_shipments_that_agree_with_the_plan_do_not_restore_it(nights, tmp_path):
-    nights.job_file.write_text(SUMS + '\nfuture_columns = ["promo"]')
-    header = *HEADER, "promo"
-    plan = write_csv(tmp_path / "plan.csv", [("a", get_date(d), "", 1) for d in (60, 65)], header)
-    write_csv(nights.incoming / "cancel.csv", [("a", get_date(65), "", 0)], header)
-    for night, days in enumerate([range(60), [60, 60]], 1):
-        today = write_csv(tmp_path / "today.csv", [(*r, 1) for r in build_rows(days=days)], header)
-        assert nights.run_night(night, f"--data={today}", f"--data={plan}") == 0
-    dataset = find_dataset(str(nights.state / "dataset"))
-    index = dataset.manifest.start + 65
-    assert dataset.read_values(dataset.read_panel(0), slice(1), index, index + 1)[1].item() == 0
 
 
 def test_later_table_with_an_idle_lane_excuses_a_small_depot(nights):
@@ -654,57 +635,6 @@ def test_night_delivers_a_reverted_file_whose_correction_was_summed_from_a_copy(
         )
     assert nights.run_night(3, f"--data={table}") == 0
     assert read_targets(dataset) == index_rows(rows, corrections)
-
-
-def test_unchanged_plan_is_accepted_after_an_actual_value_has_differed(nights, tmp_path):
-    nights.job_file.write_text(
-        '[data]\nfrequency = "week"\nduplicates = "sum"\nfuture_columns = ["x"]'
-    )
-    today = write_days(tmp_path / "today.csv", "ab", range(71), range(71, 84), [74])
-    plan = write_days(tmp_path / "plan.csv", "ab", [], range(71, 84), [74])
-    if nights.run_night(1, f"--data={today}", f"--data={plan}"):
-        pytest.fail("the first night failed")
-    write_days(tmp_path / "today.csv", "ab", [71], [], [71])
-    assert nights.run_night(2, f"--data={today}", f"--data={plan}") == 0
-    assert count_promotion_days(nights.state / "dataset") == [2, 2]
-
-
-def test_restored_plan_keeps_the_actual_values_of_earlier_weeks(nights, tmp_path):
-    nights.job_file.write_text(DAILY_PLANS.replace("day", "week"))
-    plan = write_days(tmp_path / "plan.csv", "ab", [], range(71, 98))
-    for night, days in enumerate([range(71), *(range(d, d + 4) for d in range(71, 95, 4))], 1):
-        today = write_days(tmp_path / "today.csv", "ab", days, [], range(71, 98, 2))
-        assert nights.run_night(night, f"--data={today}", f"--data={plan}") == 0
-    counts = [count_promotion_days(nights.state / "dataset", week) for week in range(10, 14)]
-    assert counts == [[3, 3], [4, 4], [3, 3], [2, 2]]
-
-
-def read_promotions(nights, day):
-    return read_column(find_dataset(str(nights.state / "dataset")), day, day + 1)[:, 0].tolist()
-
-
-def test_unchanged_plan_file_does_not_revert_a_cancellation(nights, tmp_path):
-    nights.job_file.write_text(DAILY_PLANS)
-    (plans := tmp_path / "plans").mkdir()
-    history = write_days(tmp_path / "history.csv", "ab", range(70), [])
-    write_days(plans / "a.csv", "a", [], range(70, 77), [72])
-    write_days(nights.incoming / "cancellation.csv", "a", [], [72])
-    for night, promotion_days in enumerate([[], [72]], 1):
-        write_days(plans / "b.csv", "b", [], range(70, 77), promotion_days)
-        assert nights.run_night(night, f"--data={history}", f"--data={plans}") == 0
-    assert read_promotions(nights, 72) == [0, 1]
-
-
-@pytest.mark.parametrize("setting", ["", 'overlap = "replace"'])
-def test_plan_that_returns_to_the_bytes_of_a_copy_is_delivered(nights, tmp_path, setting):
-    nights.job_file.write_text(DAILY_PLANS + setting)
-    directories = [("copy", []), ("export", []), ("export", [72]), ("export", [])]
-    for night, (name, promotion_days) in enumerate(directories, 1):
-        (directory := tmp_path / name).mkdir(exist_ok=True)
-        write_days(directory / "history.csv", "ab", range(70), [])
-        write_days(directory / "plan.csv", "ab", [], range(70, 77), promotion_days)
-        assert nights.run_night(night, f"--data={directory}") == 0
-        assert read_promotions(nights, 72) == [len(promotion_days)] * 2
 
 
 def test_night_keeps_a_correction_of_a_dataset_that_was_prepared_again(nights, tmp_path):

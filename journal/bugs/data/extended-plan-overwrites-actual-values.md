@@ -1,4 +1,4 @@
-# An extended plan file overwrites the actual covariates of skipped files (open)
+# An extended plan file overwrites the actual covariates of skipped files
 
 - **Found by:** an independent test of the night.
 - **How it showed:** with sums, plan.csv of a growing directory is extended and keeps its elapsed days. The append exits 0, and an unplanned promotion
@@ -11,3 +11,4 @@
   Until then, `prepare DIRECTORY DATASET --append --replace` reads all files, and a plan without elapsed days avoids the bug.
 - **Test:** `tests/data/test_planned_rows.py::test_extended_plan_keeps_the_actual_values_of_a_skipped_file` is expected to fail.
 - **Cost:** None.
+- **Closed in 0.5.0:** a dataset of sums [stores no planned rows](../../design/plans-in-covariate-tables.md). That change deleted the code and the tests above.

@@ -1,4 +1,4 @@
-# The records of planned rows took ten times the memory of an append (open: the refusal above their limit)
+# The records of planned rows took ten times the memory of an append
 
 - **Found by:** an independent test of the night. It was a regression from ../forecaster/cancelled-plan-stays-in-mean.md.
 - **How it showed:** with monthly sums of 50,000 series and three planned columns, an append of one day took 1,344 MB with `--memory-mb 500`.
@@ -9,3 +9,4 @@
 - **Cost:** above the limit, the earlier refusal returns: if the plan varies within the current period, the day's rows exit 2, as in the case above.
   Such a plan belongs in a covariate table. `test_unchanged_plan_above_the_limit_of_the_records_can_be_appended` is expected to fail.
   Arrays in each group's blobs would need no limit, but are a new format; that was not attempted.
+- **Closed in 0.5.0:** a dataset of sums [stores no planned rows](../../design/plans-in-covariate-tables.md). That change deleted the code and the tests above.

@@ -6,4 +6,4 @@
 - **Cause:** the records of both URLs have one path, so the later one counted as an edit of the first.
 - **Fix:** that fix is undone for all HTTP URLs.
 - **Test:** `tests/night/test_night_sums.py::test_first_night_skips_an_unchanged_url_whose_path_had_a_query`.
-- **Cost:** a first night skips an HTTP URL that has returned to its earlier bytes, as release 0.4.0 does.
+- **Cost:** in 0.4.1, a first night skipped an HTTP URL that had returned to its earlier bytes. It now [exits 2](first-night-skips-reverted-file-of-sums.md).

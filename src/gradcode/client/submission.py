@@ -65,7 +65,7 @@ MUTABLE_KEYS = (
     "coding.routing",
 )
 # Keys that only govern the reading of tables. A resume compares the resulting rows instead.
-APPEND_KEYS = tuple(f"data.{key}" for key in POINTER_KEYS)
+APPEND_KEYS = tuple(f"data.{key}" for key in (*POINTER_KEYS, "empty_targets"))
 # A resume compares no value of these keys, so neither does the name of a night's job.
 UNCOMPARED_KEYS = frozenset({*MUTABLE_KEYS, *APPEND_KEYS, "data.path", COVARIATE_PATHS_KEY})
 READY_STATES = ("joining", "syncing", "active", "slow", "probation", "hung")

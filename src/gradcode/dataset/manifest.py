@@ -117,7 +117,7 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     day_bounds: tuple[str, ...] = ()  # The chunks of calendars/day_bounds.py, from release 0.4.1.
     records_day_bounds: bool = False  # Otherwise the hours of the stored targets are unknown.
     weekly_profile: WeeklyProfile | None = None  # Of the tables that release 0.4.1 has summed.
-    planned_rows: tuple[str, ...] = ()  # The chunks of the records of ingest/planned_rows.py.
+    omits_plans: bool = False  # With sums: no planned row follows the last target. From 0.5.0.
 
 
 class PanelHeader(Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import groupby
 from typing import Any, Literal
 
@@ -125,13 +125,10 @@ def match_records(
 
 
 def mark_replacing_files(
-    records: Sequence[AddedFile],
-    summary: TableSummary,
-    files: Sequence[TableFile],
-    last_timestamp: int | None,
+    records: Sequence[AddedFile], files: Iterable[AddedFile], last_timestamp: int | None
 ) -> list[AddedFile]:
-    """Return records after an append in which the splits of summary have replaced sums."""
-    digests = {file.digest for file in list_added_files(summary, files).values()}
+    """Return records after an append in which files have replaced sums."""
+    digests = {file.digest for file in files}
     number = 1 + max((record.replacement_number for record in records), default=0)
     return [
         replace(

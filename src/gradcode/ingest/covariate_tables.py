@@ -37,7 +37,12 @@ from gradcode.stores.blobs import write_chunks
 from gradcode.tables.conventions import EarlierColumn
 from gradcode.tables.label_spellings import check_label_spellings
 from gradcode.tables.table_columns import find_column, list_unused_columns
-from gradcode.tables.table_files import TableFile, list_table_files, read_header
+from gradcode.tables.table_files import (
+    TableFile,
+    compute_file_digest,
+    list_table_files,
+    read_header,
+)
 
 logger = logging.getLogger("gradcode.data")
 PART_CELL_COUNT = 1 << 18
@@ -116,6 +121,16 @@ def _open_tables(config: DataConfig) -> Iterator[list[_Table]]:
         yield tables
 
 
+def list_table_columns(config: DataConfig) -> list[str]:
+    with _open_tables(config) as tables:
+        return [column for table in tables for column in table.columns]
+
+
+def compute_covariate_file_digests(config: DataConfig) -> set[str]:
+    with _open_tables(config) as tables:
+        return {compute_file_digest(file, config) for table in tables for file in table.files}
+
+
 def select_history_columns(
     config: DataConfig, files: Sequence[TableFile], base: Dataset | None
 ) -> tuple[str, ...]:
@@ -123,8 +138,7 @@ def select_history_columns(
 
     base is the dataset that files are appended to.
     """
-    with _open_tables(config) as tables:
-        absent = {column for table in tables for column in table.columns}
+    absent = set(list_table_columns(config))
     for file in files:
         if absent:
             header = read_header(file, config)

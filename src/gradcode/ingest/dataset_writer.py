@@ -38,7 +38,6 @@ from gradcode.dataset.reader import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.errors import InputError
 from gradcode.ingest.group_writer import GroupWriter, TimeSpans, WriteSettings
 from gradcode.ingest.overlap import OverlapPlan
-from gradcode.ingest.planned_rows import CellRecords, TrackedPeriod
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.ingest.similar_ids import has_invisible_characters
 from gradcode.ingest.sorted_chunks import SortedChunk, collect_rows, sort_chunk
@@ -72,15 +71,10 @@ class WritePlan(Struct, frozen=True):
     overlap: OverlapPlan = OverlapPlan()
     group_starts: GroupStarts | None = None  # As in Manifest.
     is_exclusive: bool = True  # False: another command may need the blobs that this one wrote.
-    revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     allows_empty_columns: bool = False  # A forecast uses its model's encoding of the covariates.
     records_replacements: bool = False  # In PartSummary.replaced_spans.
     requires_targets: bool = True  # In each series.
-    # Those of revised_indices after the last target whose absent times are all in skipped files of
-    # other series. There, a plan replaces a mean that has no more values than it.
-    unshared_indices: list[int] = []
-    tracked_periods: dict[int, TrackedPeriod] = {}  # By time index.
-    stored_time_counts: dict[int, int] = {}  # From count_stored_times.
+    stores_plans: bool = True  # False: with sums, a row without a target has no covariates.
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -97,8 +91,7 @@ class GroupSummary(Struct, frozen=True, array_like=True):
 class PartSummary(Struct, frozen=True):
     groups: list[GroupSummary]
     static_counts: list[dict[str, int]]  # Per column, the number of series with each value.
-    replaced_spans: list[TimeSpans] = []  # As in GroupWriter, like cell_records.
-    cell_records: list[CellRecords] = []
+    replaced_spans: list[TimeSpans] = []  # As in GroupWriter.
 
 
 class _GroupResult(Struct, frozen=True):
@@ -107,7 +100,6 @@ class _GroupResult(Struct, frozen=True):
     summary: GroupSummary | None  # After the group's last tile.
     static_counts: list[Counter[str]]
     replaced_spans: TimeSpans
-    cell_records: CellRecords
 
 
 def _summarize_group(entry: GroupEntry, group: Group, plan: WritePlan) -> GroupSummary:
@@ -141,7 +133,9 @@ class PartWriter:
         has_new_spans = base is not None and span_starts != compute_span_starts(
             base.manifest.group_starts, plan.frequency
         )
-        self._rewrites_all_groups = has_new_spans or plan.overlap.cleared_bounds is not None
+        self._rewrites_all_groups = bool(
+            has_new_spans or plan.overlap.cleared_bounds or plan.overlap.stored_plan
+        )
         self._settings = WriteSettings(
             config,
             plan.frequency,
@@ -149,11 +143,7 @@ class PartWriter:
             bool(base),
             read_blob,
             span_starts,
-            plan.revised_indices,
             plan.records_replacements,
-            plan.tracked_periods,
-            plan.unshared_indices,
-            plan.stored_time_counts,
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
@@ -200,14 +190,12 @@ class PartWriter:
     ) -> _GroupResult | None:
         plan, key, is_final = self._plan, self._keys[index], tile.stop == NO_START
         next_key = self._keys[index + 1] if index + 1 < len(self._keys) else None
-        new = collect_rows(
-            chunks, key, next_key, plan.config, plan.frequency, bool(plan.tracked_periods)
-        )
+        new = collect_rows(chunks, key, next_key, plan.config, plan.frequency, plan.stores_plans)
         entry, group, rows = self._read_old_group(index)
         if not new.ids and rows.start == rows.stop:
             return None
         created = set(self._written[index].provisional_digests if index in self._written else ())
-        changes: tuple[TimeSpans, CellRecords] = {}, {}
+        replaced_spans: TimeSpans = {}
         if (
             entry is None
             or new.ids
@@ -223,15 +211,15 @@ class PartWriter:
             )
             writer = GroupWriter(key, group, rows, new, settings, write_data)
             entry, group = writer.write_group()
-            changes = writer.replaced_spans, writer.cell_records
+            replaced_spans = writer.replaced_spans
             if replaced_digests := created.difference(list_group_blobs(entry, group.blocks)):
                 delete_blobs(plan.location, replaced_digests)
                 created -= replaced_digests
         if not is_final:
-            return _GroupResult(entry, created, None, [], *changes)
+            return _GroupResult(entry, created, None, [], replaced_spans)
         static_counts = list(map(Counter, group.static_values))
         summary = _summarize_group(entry, group, plan)
-        return _GroupResult(entry, set(), summary, static_counts, *changes)
+        return _GroupResult(entry, set(), summary, static_counts, replaced_spans)
 
     def _read_chunks(self, tile: Tile) -> list[SortedChunk]:
         splits, frequency = {split.key: split for split in tile.splits}, self._plan.frequency
@@ -279,8 +267,6 @@ class PartWriter:
         for index, result in zip(tile.groups, results, strict=True):
             if result and result.replaced_spans:
                 part.replaced_spans.append(result.replaced_spans)
-            if result and result.cell_records:
-                part.cell_records.append(result.cell_records)
             if result and result.summary:
                 part.groups.append(result.summary)
                 for counts, counter in zip(part.static_counts, result.static_counts, strict=True):

@@ -27,22 +27,14 @@ from gradcode.dataset.groups import (
     read_group_block,
 )
 from gradcode.dataset.manifest import get_plane_layout
-from gradcode.errors import InputError
+from gradcode.errors import DatasetError, InputError
 from gradcode.ingest.overlap import (
     CLEARING_ADVICE,
     CONTINUATION_ADVICE,
-    REPLACING_RULES,
+    MIXED_PERIOD_ADVICE,
+    STORED_PLAN_ADVICE,
     OverlapPlan,
-)
-from gradcode.ingest.partial_revisions import PARTIAL_REVISION_ADVICE
-from gradcode.ingest.planned_rows import (
-    CellRecords,
-    CellRows,
-    TrackedPeriod,
-    group_rows,
-    has_revised_plan,
-    merge_rows,
-    omit_superseded_rows,
+    StoredPlan,
 )
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
@@ -65,13 +57,11 @@ class Records(Struct, frozen=True):
     indices: NDArray[Any]  # The time index.
     values: list[NDArray[np.floating]]  # As in Chunk.
     shifts: NDArray[np.floating] | None
-    clock_times: IntegerArray | None = None  # Only for WriteSettings.tracked_periods.
 
     def select_records(self, selection: Any) -> "Records":
         shifts = None if self.shifts is None else self.shifts[selection]
         values = [column[selection] for column in self.values]
-        times = None if self.clock_times is None else self.clock_times[selection]
-        return Records(self.rows[selection], self.indices[selection], values, shifts, times)
+        return Records(self.rows[selection], self.indices[selection], values, shifts)
 
 
 class NewRows(Struct, frozen=True):
@@ -87,11 +77,7 @@ class WriteSettings(Struct, frozen=True):
     replaces_static_values: bool
     read_blob: BlobReader
     span_starts: dict[int, int]  # See compute_block_bounds.
-    revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     records_replacements: bool = False  # In GroupWriter.replaced_spans.
-    tracked_periods: dict[int, TrackedPeriod] = {}
-    unshared_indices: list[int] = []  # As in WritePlan.
-    stored_time_counts: dict[int, int] = {}  # From count_stored_times.
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -123,7 +109,6 @@ class GroupWriter:
         self._layout = get_plane_layout(settings.config, settings.frequency)
         self._old_blocks: dict[int, Block] = {}
         self.replaced_spans: TimeSpans = {}  # Contain each stored value that another has replaced.
-        self.cell_records: CellRecords = {}  # The changes to those of the tracked periods.
         old_ids = old.ids[old_rows]
         self._is_split = len(old_ids) < len(old.ids) or key != old.key
         ids = sorted({*old_ids, *new.ids}) if old_ids and old_ids != new.ids else new.ids
@@ -182,11 +167,17 @@ class GroupWriter:
         return columns
 
     def _raise_cell_error(
-        self, cell: int, start: int, length: int, problem: str, advice: str
+        self,
+        cell: int,
+        start: int,
+        length: int,
+        problem: str,
+        advice: str,
+        error_type: type[InputError] = InputError,
     ) -> None:
         row, offset = divmod(int(cell), length)
         [time] = self._settings.frequency.format_indices(np.array([start + offset]))
-        raise InputError(f"series {self._group.ids[row]!r} has {problem} {time}; {advice}")
+        raise error_type(f"series {self._group.ids[row]!r} has {problem} {time}; {advice}")
 
     def _raise_shift_error(self, cell: int, start: int, length: int) -> None:
         problem = f"two times within the interval of {self._settings.frequency} that starts at"
@@ -227,9 +218,9 @@ class GroupWriter:
             planes[-1, np.isnan(planes[: layout.channel_count]).all(axis=0)] = np.nan
         return planes.reshape(layout.plane_count, -1, length)
 
-    def _apply_overlap_rule(self, targets: Planes, old_targets: Planes, start: int) -> None:
-        """Refuse an undeclared overlap, and set the cleared sums to 0 in targets."""
-        overlap, length = self._settings.overlap, targets.shape[1]
+    def _apply_overlap_rule(self, targets: Planes, old_planes: Planes, start: int) -> None:
+        """Refuse an undeclared overlap. A cleared sum becomes 0, and loses its covariates."""
+        overlap, length, old_targets = self._settings.overlap, targets.shape[1], old_planes[0]
         if overlap.rule == "error":
             is_shared, noun = ~np.isnan(targets + old_targets), "sum"
             if not self._layout.has_sums:
@@ -258,126 +249,27 @@ class GroupWriter:
                     int(is_lost.argmax()), start, length, problem, CLEARING_ADVICE
                 )
             targets[is_cleared] = 0
+            old_planes[1 : self._layout.plane_count - self._layout.has_shifts, is_cleared] = np.nan
 
-    def _clear_unreplaced_plans(self, planes: Planes, old_planes: Planes, start: int) -> None:
-        """A restoration keeps the stored means outside restored_spans, unless it has a target."""
-        spans, frequency = self._settings.overlap.restored_spans, self._settings.frequency
-        times = frequency.compute_times(start + np.arange(planes.shape[2]))
-        bounds = np.array([spans.get(series_id, (1, 0)) for series_id in self._group.ids], np.int64)
-        is_kept = np.isnan(planes[0]) & ((times < bounds[:, :1]) | (times > bounds[:, 1:]))
-        planes[is_kept & ~np.isnan(old_planes)] = np.nan
-
-    def _match_incomplete_plans(
-        self, planes: Planes, old_planes: Planes, time_counts: int | list[int]
-    ) -> np.ndarray:
-        """Return, by future column, whether a cell has no new target and too few planned values."""
-        count_planes = slice(self._layout.channel_count, 2 * self._layout.channel_count - 1)
-        min_counts = np.minimum(old_planes[count_planes], time_counts)
-        return np.asarray(np.isnan(planes[0]) & (planes[count_planes] < min_counts))
-
-    def _match_kept_sums(self, planes: Planes, old_planes: Planes, indices: Any) -> np.ndarray:
-        """Return whether a cell has a stored sum that is neither replaced nor cleared."""
-        start, stop = self._settings.overlap.cleared_bounds or (0, 0)
-        is_outside = (indices < start) | (indices >= stop)
-        return np.asarray(np.isnan(planes[0]) & ~np.isnan(old_planes[0]) & is_outside)
-
-    def _match_replaced_cells(self, planes: Planes, old_planes: Planes, indices: Any) -> np.ndarray:
-        """Return whether the appended rows of a cell are all that it keeps."""
-        overlap = self._settings.overlap
-        is_complete = overlap.withdraws_plans & ~np.isin(indices, overlap.skipped_plan_indices)
-        return np.asarray(is_complete & ~self._match_kept_sums(planes, old_planes, indices))
-
-    def _check_partial_revisions(self, planes: Planes, old_planes: Planes, start: int) -> None:
-        settings, length = self._settings, planes.shape[2]
-        indices = sorted({*settings.revised_indices, *settings.stored_time_counts})
-        if not (offsets := [index - start for index in indices if 0 <= index - start < length]):
-            return
-        new, old = (
-            self._layout.compute_channels(p[:, :, offsets])[1:] for p in (planes, old_planes)
-        )
-        counts = old_planes[self._layout.channel_count :][: len(old), :, offsets]
-        limits = [settings.revised_indices.get(start + offset, np.inf) for offset in offsets]
-        # The first rows with a target replace the mean of a plan, on any day of the period.
-        is_first = np.isnan(old_planes[0][:, offsets]) & ~np.isnan(planes[0][:, offsets])
-        is_unshared = np.isin(np.add(offsets, start), settings.unshared_indices)
-        new_counts = planes[self._layout.channel_count :][: len(old), :, offsets]
-        is_complete = is_unshared & (new_counts >= counts)
-        time_counts = [settings.stored_time_counts.get(start + offset, 0) for offset in offsets]
-        is_partial = (counts > limits) & ~is_first & ~is_complete
-        selected_planes = planes[:, :, offsets], old_planes[:, :, offsets]
-        is_partial |= self._match_incomplete_plans(*selected_planes, time_counts)
-        is_partial &= ~self._match_replaced_cells(*selected_planes, np.add(offsets, start))
-        is_revised = (np.abs(new - old) > 0) & is_partial
-        if len(cells := np.argwhere(is_revised)):
-            column, row, position = cell = tuple(cells[0])
-            name = self._settings.config.future_columns[column]
-            problem = f"{name!r} = {old[cell]:g} in the dataset and {new[cell]:g} in the table for"
-            index = row * length + offsets[position]
-            self._raise_cell_error(index, start, length, problem, PARTIAL_REVISION_ADVICE)
-
-    def _merge_planned_rows(
-        self, planes: Planes, old_planes: Planes | None, records: Records, index: int, start: int
+    def _remove_stored_plan(
+        self, plan: StoredPlan, targets: Planes, old_planes: Planes, start: int
     ) -> None:
-        """Update the records of a time index, and move each mean that they give to planes.
-
-        Such a mean is removed from old_planes, so that it is neither added again nor refused.
-        """
-        settings, count = self._settings, self._layout.channel_count - 1
-        period = settings.tracked_periods[index]
-        records = records.select_records(records.indices == index)
-        assert records.clock_times is not None
-        new = planes[:, :, index - start]
-        old = np.full_like(new, np.nan) if old_planes is None else old_planes[:, :, index - start]
-        adds_rows = settings.overlap.rule not in REPLACING_RULES
-        changes, has_target = self.cell_records.setdefault(index, {}), ~np.isnan(records.values[0])
-        had_target, revised_ids = ~np.isnan(old[0]), set[str]()
-        has_new_target = ~np.isnan(new[0])
-        is_incomplete = self._match_incomplete_plans(
-            new, old, settings.stored_time_counts.get(index, 0)
-        )
-        keeps_sum = self._match_kept_sums(new, old, index)
-        is_replaced = self._match_replaced_cells(new, old, index)
-        for column, values in enumerate(records.values[1:]):
-            counts, totals = old[1 + count + column], [1 + column, 1 + count + column]
-            is_partial = counts > settings.revised_indices.get(index, np.inf)
-            is_partial = (is_partial | is_incomplete[column]) & ~is_replaced
-            is_added = adds_rows & had_target & (counts > 0)
-            groups = group_rows(records.rows, records.clock_times, values, has_target)
-            for row, rows in groups.items():
-                if np.isnan(new[1 + column, row]):  # See _clear_unreplaced_plans.
-                    continue
-                key, stored = (self._group.ids[row], column), None
-                if counts[row] > 0 and not settings.overlap.replaces_plans:
-                    total = float(old[1 + column, row])
-                    stored = period.find_record(key, total, int(counts[row]), had_target[row], rows)
-                remaining = stored
-                replaces_sum = has_new_target[row] and not adds_rows
-                if stored and (replaces_sum or settings.overlap.withdraws_plans):
-                    remaining = period.remove_replaced_rows(stored, rows, keeps_sum[row])
-                merged_rows = rows
-                if remaining and settings.overlap.restored_spans:
-                    merged_rows = omit_superseded_rows(remaining, rows)
-                merged = remaining and merge_rows(remaining, merged_rows)
-                if merged and replaces_sum:
-                    changes[key], new[totals, row] = merged, merged.compute_totals()
-                    continue
-                if not (merged or is_partial[row] or is_added[row]):  # The new mean replaces it.
-                    changes[key] = merge_rows(CellRows(), rows)
-                    continue
-                if not (stored or had_target[row]) and (
-                    has_new_target[row] or period.is_covered(rows)
-                ):
-                    stored, merged = CellRows(), merge_rows(CellRows(), rows)
-                changes[key] = merged
-                if stored and merged:
-                    new[totals, row], old[totals, row] = merged.compute_totals(), np.nan
-                    if settings.records_replacements and (
-                        has_revised_plan(stored, merged_rows)
-                        or (settings.overlap.withdraws_plans and merged != stored)
-                    ):
-                        revised_ids.add(key[0])
-        indices = np.full(len(revised_ids), index)
-        self._record_replacements(sorted(revised_ids), indices, indices)
+        """Remove the covariates of plan from old_planes, unless a sum that stays has them."""
+        layout, length = self._layout, targets.shape[1]
+        indices = start + np.arange(length)
+        is_planned = (plan.start <= indices) & (indices < plan.stop)
+        has_values = ~np.isnan(old_planes[1 : layout.channel_count]) & is_planned
+        has_sum = ~np.isnan(old_planes[0])
+        for name, has_value in zip(self._settings.config.future_columns, has_values, strict=True):
+            if name not in plan.table_columns and (is_lost := has_value & ~has_sum).any():
+                texts = f"a planned {name!r} in the dataset for", STORED_PLAN_ADVICE
+                self._raise_cell_error(int(is_lost.argmax()), start, length, *texts, DatasetError)
+        is_replaced = ~np.isnan(targets) & self._settings.overlap.match_replaced_indices(indices)
+        if (is_mixed := has_values.any(axis=0) & has_sum & ~is_replaced).any():
+            texts = "planned rows in the dataset's means for", MIXED_PERIOD_ADVICE
+            self._raise_cell_error(int(is_mixed.argmax()), start, length, *texts, DatasetError)
+        old_planes[1:, is_planned & ~has_sum] = np.nan
+        old_planes[1 : layout.plane_count - layout.has_shifts, :, is_planned] = np.nan
 
     def _read_old_planes(self, planes: Planes, start: int) -> Planes | None:
         """Return the stored values of the cells of planes, unless no block has any."""
@@ -406,13 +298,15 @@ class GroupWriter:
             is_different = (planes[-1] != old_planes[-1]) & ~np.isnan(planes[0] + old_planes[0])
             if is_different.any():
                 self._raise_shift_error(is_different.argmax(), start, length)
-        self._check_partial_revisions(planes, old_planes, start)
-        self._apply_overlap_rule(planes[0], old_planes[0], start)
+        self._apply_overlap_rule(planes[0], old_planes, start)
+        if stored_plan := self._settings.overlap.stored_plan:
+            self._remove_stored_plan(stored_plan, planes[0], old_planes, start)
         count, is_added = layout.plane_count - layout.has_shifts, np.zeros((1, 1, 1), bool)
-        if layout.has_sums and self._settings.overlap.rule not in REPLACING_RULES:
+        replaces_sums = self._settings.overlap.match_replaced_indices(start + np.arange(length))
+        if layout.has_sums and not replaces_sums.all():
             addends = old_planes[:count]
-            # Future columns are averaged over rows with a target. Any other value is a revision.
-            is_added = ~np.isnan(addends) & ~np.isnan(planes[0] + old_planes[0])
+            # A first target replaces a planned value that release 0.4.1 or earlier stored.
+            is_added = ~np.isnan(addends) & ~np.isnan(planes[0] + old_planes[0]) & ~replaces_sums
             np.add(planes[:count], addends, out=planes[:count], where=is_added)
         if self._settings.records_replacements:
             changes = layout.compute_channels(planes) - layout.compute_channels(old_planes)
@@ -485,6 +379,8 @@ class GroupWriter:
                     block.stop,
                     block.begun_series_count,
                 )
+                plan = self._settings.overlap.stored_plan
+                is_same &= not (plan and plan.start < stop and start < plan.stop)
                 if is_same and not self._is_split and start not in new_starts:
                     group.blocks.append(block)
                 else:
@@ -514,16 +410,7 @@ class GroupWriter:
         for slab, records in self._iterate_slabs():
             offset = slab[0][0]
             planes = self._scatter_records(records, offset, slab[-1][1] - offset)
-            if (first_index := self._settings.overlap.first_planned_index) is not None:
-                is_earlier = np.arange(offset, slab[-1][1]) < first_index
-                planes[:, np.isnan(planes[0]) & is_earlier] = np.nan
-            old_planes = self._read_old_planes(planes, offset)
-            if old_planes is not None and self._settings.overlap.restored_spans:
-                self._clear_unreplaced_plans(planes, old_planes, offset)
-            for index in self._settings.tracked_periods:
-                if offset <= index < slab[-1][1] and records.clock_times is not None:
-                    self._merge_planned_rows(planes, old_planes, records, index, offset)
-            if old_planes is not None:
+            if (old_planes := self._read_old_planes(planes, offset)) is not None:
                 self._merge_old_values(planes, old_planes, offset)
             self._write_blocks(planes, slab)
         group.blocks.sort(key=lambda block: block.start)

@@ -22,6 +22,7 @@ from gradcode.calendars.timestamps import (
     match_concurrent_ends,
     match_utc_offsets,
 )
+from gradcode.dataset.groups import NO_START
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig, OverlapRule
 
@@ -48,6 +49,14 @@ UNSUMMED_ADVICE = (
     'the dataset remembers a data.overlap that needs data.duplicates = "sum"; set data.overlap = '
     '"replace" to replace stored values'
 )
+STORED_PLAN_ADVICE = (
+    "an append removes the planned rows that release 0.4.1 or earlier stored, so first list a "
+    "table with that column in data.covariate_paths"
+)
+MIXED_PERIOD_ADVICE = (
+    "release 0.4.1 or earlier stored them. Run `gradcode prepare TABLE DATASET --append --replace "
+    "--job JOB.toml` once, with a TABLE that has all rows of that period so far"
+)
 WHOLE_DAY_ADVICE = (
     '. If each table has whole days, set data.first_complete and data.last_complete to "day". '
     "Releases up to 0.4.0 stored no hours, so a row that they summed may have any hour of its day"
@@ -64,6 +73,14 @@ class ContinuedPeriod(Struct, frozen=True):
     corrected_id_hashes: IntegerArray
 
 
+class StoredPlan(Struct, frozen=True):
+    """The time indices with planned rows of release 0.4.1 or earlier, which an append removes."""
+
+    start: int
+    table_columns: list[str]  # Those of data.covariate_paths.
+    stop: int = NO_START
+
+
 class OverlapPlan(Struct, frozen=True):
     rule: OverlapRule = "replace"  # For a cell that has a new and a stored target.
     # The start and the stop of the time indices whose stored sums become 0 without a new target.
@@ -72,19 +89,26 @@ class OverlapPlan(Struct, frozen=True):
     is_remembered: bool = False  # The rule is the dataset's, and so may clear no sum other than 0.
     advice: str = OVERLAP_ADVICE  # For a cell that the rule "error" refuses.
     continued_periods: dict[int, ContinuedPeriod] = {}  # By time index.
-    replaces_plans: bool = False  # With --replace, no stored planned row of a new cell is kept.
-    restored_spans: dict[str, tuple[int, int]] = {}  # In a restoration, TableRecord.replaced_spans.
-    withdraws_plans: bool = False  # The table replaces sums, and so the plans of its cells too.
-    skipped_plan_indices: list[int] = []  # The time indices of its skipped files' planned rows.
-    # Earlier rows without a target are of unchanged files, and are not written again.
-    first_planned_index: int | None = None
+    # By file index, the start and the stop of the time indices that add despite a replacing rule.
+    added_bounds: dict[int, tuple[int, int]] = {}
+    stored_plan: StoredPlan | None = None
+
+    def match_replaced_indices(self, indices: IntegerArray) -> np.ndarray:
+        """Return whether a new sum replaces the stored one at each of the time indices."""
+        is_replaced = np.full(len(indices), self.rule in REPLACING_RULES)
+        for start, stop in self.added_bounds.values():
+            is_replaced &= (indices < start) | (indices >= stop)
+        return is_replaced
 
     def clip_bounds(self, start: int, stop: int) -> "OverlapPlan":
         """Return the plan for the time indices from start to stop."""
-        if self.cleared_bounds is None:
-            return self
-        start, stop = max(start, self.cleared_bounds[0]), min(stop, self.cleared_bounds[1])
-        return replace(self, cleared_bounds=(start, stop) if start < stop else None)
+        plan = self.stored_plan
+        if plan:
+            plan = replace(plan, start=max(start, plan.start), stop=min(stop, plan.stop))
+        low, high = self.cleared_bounds or (0, 0)
+        start, stop = max(start, low), min(stop, high)
+        bounds = (start, stop) if start < stop else None
+        return replace(self, cleared_bounds=bounds, stored_plan=plan)
 
 
 def check_overlap_settings(config: DataConfig, has_identical_files_rule: bool) -> None:

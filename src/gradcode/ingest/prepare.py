@@ -35,7 +35,6 @@ from gradcode.calendars.time_range import (
 )
 from gradcode.calendars.timestamps import (
     TimeSummary,
-    compute_time_indices,
     decode_time_summary,
     encode_time_summary,
     fill_utc_offsets,
@@ -52,7 +51,7 @@ from gradcode.calendars.weekly_profile import merge_weekly_profiles
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
-from gradcode.dataset.groups import NO_START, get_mean_group_size
+from gradcode.dataset.groups import NO_START
 from gradcode.dataset.manifest import (
     COMPLETENESS_KEYS,
     DATASET_FORMAT_VERSION,
@@ -84,20 +83,9 @@ from gradcode.ingest.overlap import (
     check_overlap_settings,
     merge_target_ranges,
 )
-from gradcode.ingest.partial_revisions import count_stored_times, find_partial_revisions
-from gradcode.ingest.planned_rows import (
-    CellRecords,
-    count_planned_rows,
-    decode_records,
-    encode_records,
-    limit_periods,
-    merge_records,
-    select_periods,
-)
+from gradcode.ingest.planned_rows import check_planned_rows, find_stored_plan
 from gradcode.ingest.row_sources import DatasetSource, TableSource
-from gradcode.ingest.shared_series import has_shared_series
 from gradcode.ingest.similar_ids import report_similar_ids
-from gradcode.ingest.skipped_plans import SkippedPlans
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
 from gradcode.ingest.summed_table import SummedTable, find_stored_times, find_widest_day_bounds
 from gradcode.ingest.table_errors import attribute_errors_to_table, is_table_readable
@@ -141,6 +129,7 @@ class PrepareOptions(Struct, frozen=True):
     memory_limit: int | None = None  # Bytes for the rows that are sorted at once.
     frequency: Frequency | None = None  # The interval and the slots that the table must have.
     expects_appends: bool = True  # False: the longest blocks, whatever the number of groups.
+    stores_plans: bool = False  # With sums and expects_appends, as release 0.4.1 or earlier did.
     prunes_blobs: bool = False  # Of earlier states, after the commit.
     prunes_retained: bool = False  # Also the blobs of Pointer.retained_blob_list.
     has_single_writer: bool = False  # The store need not enforce conditional writes.
@@ -174,7 +163,7 @@ class PreparedTable(Struct, frozen=True):
     def list_blobs(self) -> list[str]:
         file_lists = *self.pointer.file_lists, *self.pointer.night_file_lists
         times = *self.pointer.time_summary, *self.pointer.day_bounds
-        return [*self.dataset.list_blobs(), *times, *file_lists, *self.pointer.planned_rows]
+        return [*self.dataset.list_blobs(), *times, *file_lists]
 
 
 def convert_dataset(
@@ -347,6 +336,18 @@ class Preparation:
             if refusal:
                 raise InputError(f"{self._table} is not appended: {refusal}")
 
+    def _list_other_digests(self) -> set[str]:
+        """Return each AddedFile.digest of the night's other `--data` tables."""
+        records = read_table_records(self.location, self._night_file_lists)
+        keys = records.keys() - self.options.night_table_keys[:1]
+        digests = {file.summed_digest for key in keys for file in records[key].files}
+        later_count = len(self.options.night_table_keys) - 1
+        for offset, location in enumerate(self.options.later_tables[:later_count], 1):
+            with suppress(InputError), TemporaryDirectory(prefix="gradcode-download-") as directory:
+                files = self._list_files(location, Path(directory))
+                digests |= self._create_night_table(files, records, offset).compute_summed_digests()
+        return digests
+
     def _list_unchanged_files(self) -> set[int]:
         """Return the indices of the files of a night's table that deliver no values."""
         config, records = self.config, read_table_records(self.location, self._night_file_lists)
@@ -497,18 +498,6 @@ class Preparation:
         bounds = find_day_bounds(np.append(self._read_day_bounds(), bounds))
         data = bounds.astype("<i8").tobytes()
         return tuple(write_chunks(self.location, data)) if data else ()
-
-    def _read_cell_records(self, frequency: Frequency) -> CellRecords:
-        base = self.base
-        if not (base and base.manifest.frequency == frequency and self.old_pointer.planned_rows):
-            return {}
-        data = read_chunks(base.read_blob, list(self.old_pointer.planned_rows))
-        return decode_records(data)
-
-    def _write_cell_records(self, plan: WritePlan, parts: Sequence[PartSummary]) -> tuple[str, ...]:
-        changes = (records for part in parts for records in part.cell_records)
-        streams = encode_records(merge_records(plan.tracked_periods, changes))
-        return tuple(digest for data in streams for digest in write_chunks(self.location, data))
 
     def _get_last_converted_time(self) -> int | None:
         return self.old_pointer.last_converted_time if self.base else None
@@ -684,84 +673,35 @@ class Preparation:
         options = self.options
         starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
         is_exclusive = not (options.is_parallel_stage or is_remote_location(self.location))
-        overlap, table_splits = OverlapPlan(), summary.splits
-        records, column_count = self._read_cell_records(frequency), len(config.future_columns)
-        stored_count = self.base.manifest.series_count if self.base else 0
-        skipped_plans = SkippedPlans(
-            self.source, table_splits, frequency, stored_count, column_count
-        )
+        overlap, stores_plans = OverlapPlan(), options.stores_plans or not options.expects_appends
         if config.duplicates == "sum":
-            unchanged, requires_plans = self._unchanged_indices, False
-            if self.base and unchanged:
-                timestamps = self._read_base_times(self.base).target_timestamps
-                requires_plans = skipped_plans.requires_current_plan(
-                    unchanged, records, timestamps
-                ) or (
-                    config.overlap in REPLACING_RULES
-                    and skipped_plans.requires_replaced_plans(
-                        unchanged, timestamps, times.timestamps
-                    )
-                )
-            # Files may share periods, so all plans are delivered again or none.
-            skipped = set[int]() if requires_plans else unchanged
-            summary, overlap = self._plan_sums(summary, frequency, skipped)
-            if requires_plans:
-                first_index = skipped_plans.find_first_changed_index(unchanged)
-                overlap = replace(overlap, first_planned_index=first_index)
+            summary, overlap = self._plan_sums(summary, frequency)
+            if not stores_plans:
+                check_planned_rows(self.source, summary.splits, summary.file_digests, config)
+            if self.base and config.future_columns and not self.old_pointer.omits_plans:
+                stored_plan = find_stored_plan(self._read_base_times(self.base), frequency, config)
+                overlap = replace(overlap, stored_plan=stored_plan)
         elif self.base and (config.overlap or "replace") != "replace":  # Release 0.4.0 stored it.
             overlap = OverlapPlan("error", file_name=self._table, advice=UNSUMMED_ADVICE)
-        revised: dict[int, int] = {}
-        unshared: list[int] = []
-        time_counts: dict[int, int] = {}
-        has_means = config.duplicates == "sum" and config.frequency and config.future_columns
-        if self.base and has_means and not options.replaces_values:
-            base_times, is_replacing = (
-                self._read_base_times(self.base),
-                overlap.rule in REPLACING_RULES,
-            )
-            revised = find_partial_revisions(base_times, new_times, frequency, is_replacing)
-            if len(summary.splits) < len(table_splits):  # The rows of skipped files aren't written.
-                new_times = TableScanner(self.source, config, 0).scan_times(summary.splits)
-                table_indices = set(revised)
-                revised = find_partial_revisions(base_times, new_times, frequency, is_replacing)
-                end = compute_time_indices(base_times.target_timestamps, frequency).max() + 1
-                indices = [
-                    index for index in revised if index >= end and index not in table_indices
-                ]
-                if indices and not has_shared_series(
-                    self.source, table_splits, summary.splits, indices, frequency
-                ):
-                    unshared = indices
-            planned = np.array(
-                [t for split in summary.splits for t in split.planned_counts], np.int64
-            )
-            time_counts = count_stored_times(base_times, planned, frequency)
-            cleared = range(*overlap.cleared_bounds or (0, 0))  # The table has all their rows.
-            time_counts = {index: n for index, n in time_counts.items() if index not in cleared}
-        # A column of the dataset that is empty has been accepted before.
-        settings = overlap, starts, is_exclusive, revised, bool(expected or self.base)
-        plan = WritePlan(self.location, config, frequency, first, last, *settings)
-        plan = replace(plan, unshared_indices=unshared, stored_time_counts=time_counts)
-        if has_means and options.expects_appends and len(times.target_timestamps):
-            stored_times = self._read_base_times(self.base) if self.base else None
-            counts = count_planned_rows(
-                (split.planned_counts for split in summary.splits), frequency
-            )
-            periods = select_periods(
-                records, stored_times, times, counts, frequency, config.frequency
-            )
-            # A series may have many rows a day. The group keys are a sample of the distinct ids.
-            id_count = (len(summary.group_starts) + 1) * get_mean_group_size(1 + column_count)
-            daily_row_count = max(summary.daily_target_counts.values(), default=0)
-            series_count = max(stored_count, min(daily_row_count, id_count))
-            periods = limit_periods(periods, counts, series_count, column_count)
-            periods = skipped_plans.complete_periods(periods, summary.splits)
-            plan = replace(plan, tracked_periods=periods)
-        records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
-        return summary, replace(plan, records_replacements=records_replacements), times
+        plan = WritePlan(
+            self.location,
+            config,
+            frequency,
+            first,
+            last,
+            overlap,
+            starts,
+            is_exclusive,
+            # A column of the dataset that is empty has been accepted before.
+            allows_empty_columns=bool(expected or self.base),
+            records_replacements=len(options.night_table_keys) > 1
+            or self._may_revert_corrections(),
+            stores_plans=stores_plans,
+        )
+        return summary, plan, times
 
     def _plan_sums(
-        self, summary: TableSummary, frequency: Frequency, unchanged_indices: set[int]
+        self, summary: TableSummary, frequency: Frequency
     ) -> tuple[TableSummary, OverlapPlan]:
         if self._restoration_refusal:
             raise InputError(self._restoration_refusal)
@@ -782,8 +722,9 @@ class Preparation:
             *rules,
             changed_files,
             previous_digests,
-            unchanged_indices,
+            self._unchanged_indices,
             night_table.list_unrecorded_files() if night_table else set(),
+            cache(self._list_other_digests),
         )
         files = added_files.list_added_files(summary, self.files)
         self._summed_digests = {index: file.digest for index, file in files.items()}
@@ -793,12 +734,11 @@ class Preparation:
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
         self._target_range = merge_target_ranges(ranges)
         if self.restoration_steps:
-            assert self._night_table is not None
-            spans = self._night_table.record.replaced_spans
             steps, is_first_step = self.restoration_steps, not options.restoration_step_count
-            overlap = table.plan_restoration(
-                summary, stored, frequency, spans, steps, self._stored_file_records, is_first_step
+            table.check_restoration(
+                summary, stored, frequency, steps, self._stored_file_records, is_first_step
             )
+            overlap = OverlapPlan()
         else:
             overlap = table.plan_overlap(summary, skipped, stored, frequency)
         summary = replace(summary, splits=splits)
@@ -806,13 +746,10 @@ class Preparation:
             records = self._stored_file_records
         elif self.base and overlap.rule in REPLACING_RULES:
             timestamp = self._target_range.get_last_timestamp() if self._target_range else None
-            records = added_files.mark_replacing_files(records, summary, self.files, timestamp)
+            replacing = {i: files[i] for i in files.keys() - skipped - overlap.added_bounds.keys()}
+            records = added_files.mark_replacing_files(records, replacing.values(), timestamp)
         self._file_records = records
-        return summary, replace(
-            overlap,
-            is_remembered=not self._declares_overlap,
-            replaces_plans=options.replaces_values,
-        )
+        return summary, replace(overlap, is_remembered=not self._declares_overlap)
 
     def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
         """Return the writer of the new files. A base of another calendar or format is rewritten."""
@@ -823,7 +760,7 @@ class Preparation:
             or base.manifest.frequency != plan.frequency
         ):
             source, base_summary = self._scan_base(base, plan.frequency, summary)
-            base_plan = replace(plan, tracked_periods={})
+            base_plan = replace(plan, stores_plans=True)
             base = convert_dataset(source, base_plan, self.memory_limit, base_summary)
         return PartWriter(self.source, summary, base, plan)
 
@@ -897,7 +834,7 @@ class Preparation:
             static_spellings=self._static_spellings,
             day_bounds=self._write_day_bounds(summary),
             records_day_bounds=has_long_sums(self.config),
-            planned_rows=self._write_cell_records(plan, parts),
+            omits_plans=self.config.duplicates == "sum" and not plan.stores_plans,
             weekly_profile=merge_weekly_profiles(profiles),
             night_file_lists=self._night_file_lists,
             records_night_tables=self.base is None

@@ -7,7 +7,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
@@ -96,8 +95,8 @@ def _resolve_planned_values(
             [time] = frequency.format_times(get_clock_times(timestamps[[row]]))
             raise UnsupportedTableError(
                 f"series {new.ids[records.rows[row]]!r} has rows without a target for {time} in "
-                f"which {name!r} is both {values[row]:g} and {other_value:g}; append the revision "
-                "after the other rows, or list the tables in data.covariate_paths, oldest first"
+                f"which {name!r} is both {values[row]:g} and {other_value:g}; move such rows "
+                "to tables of data.covariate_paths, oldest first"
             )
 
 
@@ -107,9 +106,12 @@ def collect_rows(
     stop_id: str | None,
     config: DataConfig,
     frequency: Frequency,
-    keeps_times: bool,
+    stores_plans: bool,
 ) -> NewRows:
-    """Return the rows whose ids are at least first_id and less than stop_id."""
+    """Return the rows whose ids are at least first_id and less than stop_id.
+
+    stores_plans is as in WritePlan.
+    """
     spans = [
         (
             chunk,
@@ -152,9 +154,11 @@ def collect_rows(
     ]
     new = NewRows(ids, static_values, records)
     has_means = config.duplicates == "sum" and config.future_columns
-    if keeps_times or (has_means and np.isnan(records.values[0]).any()):
+    if has_means and (is_planned := np.isnan(records.values[0])).any():
+        if not stores_plans:
+            for column in records.values[1:]:
+                column[is_planned] = np.nan
+            return new
         parts = [c.timestamps[c.time_codes[c.row_bounds[a] : c.row_bounds[b]]] for c, a, b in spans]
-        _resolve_planned_values(new, timestamps := np.concatenate(parts), config, frequency)
-        if keeps_times:
-            return replace(new, records=replace(records, clock_times=get_clock_times(timestamps)))
+        _resolve_planned_values(new, np.concatenate(parts), config, frequency)
     return new

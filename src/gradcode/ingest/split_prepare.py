@@ -34,7 +34,7 @@ from gradcode.stores.blobs import (
 
 logger = logging.getLogger("gradcode.data")
 PARTS_DIRECTORY = "parts"
-STAGE_FORMAT_VERSION = 2  # A stage that another release ran has to be repeated.
+STAGE_FORMAT_VERSION = 3  # A stage that another release ran has to be repeated.
 _RESULT_PATH = re.compile(r"/(scan|write)-\d+-of-\d+$")
 Result = TypeVar("Result")
 

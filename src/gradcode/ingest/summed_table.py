@@ -1,7 +1,7 @@
 """Decides which files of a table are summed, and how their sums meet the stored ones."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from itertools import groupby
 
 import numpy as np
@@ -10,6 +10,7 @@ from msgspec import Struct
 from gradcode.calendars.day_bounds import extend_to_declared_days, find_day_bounds, has_times_of_day
 from gradcode.calendars.frequency import HOUR, Frequency, IntegerArray
 from gradcode.calendars.timestamps import (
+    compute_time_indices,
     convert_to_instants,
     get_resolution,
     pack_timestamps,
@@ -18,7 +19,6 @@ from gradcode.dataset.manifest import Manifest, Pointer
 from gradcode.errors import InputError
 from gradcode.ingest import added_files
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
-from gradcode.ingest.group_writer import TimeSpans
 from gradcode.ingest.overlap import (
     OFFSET_ADVICE,
     REPLACING_RULES,
@@ -30,15 +30,15 @@ from gradcode.ingest.overlap import (
     group_overlapping_files,
     merge_target_ranges,
 )
-from gradcode.ingest.row_sources import TableSource
-from gradcode.ingest.shared_series import collect_id_hashes
-from gradcode.ingest.skipped_plans import list_planned_indices
+from gradcode.ingest.row_sources import SplitKey, SplitParser, TableSource, map_splits
 from gradcode.ingest.table_scan import (
     SplitSummary,
     TableSummary,
 )
 from gradcode.redaction import MASK
 from gradcode.schema.config import DataConfig
+from gradcode.stores.blobs import is_http_url
+from gradcode.tables.chunks import hash_ids
 from gradcode.tables.table_files import TableFile
 
 
@@ -112,6 +112,27 @@ def _select_splits(
     ]
 
 
+def _collect_id_hashes(
+    source: TableSource, splits: Sequence[SplitSummary], index: int, frequency: Frequency
+) -> IntegerArray:
+    """Return the hashes of the ids that have a target at the time index."""
+    empty = np.zeros(0, np.int64)
+    conventions = {split.key: split.conventions for split in splits}
+
+    def read_hashes(key: SplitKey, parse: SplitParser) -> IntegerArray:
+        hashes = empty
+        for chunk in filter(None, (batch.chunk for batch in parse(conventions[key]))):
+            is_selected = compute_time_indices(chunk.timestamps, frequency) == index
+            is_selected = is_selected[chunk.time_codes] & ~np.isnan(chunk.values[0])
+            codes = chunk.series_codes[is_selected]
+            hashes = np.union1d(hashes, hash_ids(chunk.ids)[codes])
+        return hashes
+
+    file_indices = sorted({file_index for file_index, _ in conventions})
+    parts = map_splits(source, file_indices, conventions.__contains__, read_hashes)
+    return np.concatenate([empty, *parts])
+
+
 class SummedTable(Struct, frozen=True):
     source: TableSource
     files: Sequence[TableFile]
@@ -123,6 +144,8 @@ class SummedTable(Struct, frozen=True):
     previous_digests: Mapping[int, list[str]] = {}  # From NightTable.find_previous_digests.
     unchanged_indices: Set[int] = frozenset()  # The files that a night does not deliver again.
     unrecorded_indices: Set[int] = frozenset()  # From NightTable.list_unrecorded_files.
+    # Returns each AddedFile.digest of the night's other --data tables.
+    list_other_digests: Callable[[], Set[str]] = frozenset
 
     def _list_reverted_files(
         self, files: dict[int, AddedFile], records: list[AddedFile]
@@ -154,17 +177,29 @@ class SummedTable(Struct, frozen=True):
             index
             for index, file in files.items()
             if (index in self.changed_files or index in self.unrecorded_indices)
-            and (self.config.overlap in REPLACING_RULES or not file.has_targets)
+            and self.config.overlap in REPLACING_RULES
             and (self.changed_files.get(index) or (file.path, file.digest) in summed_files)
             and digest_positions.get(file.digest, -1) < find_last_position(index)
         }
         for index in sorted(indices.intersection(self.unrecorded_indices)):
-            is_order_unknown = records[find_last_position(index)].has_replaced_sums is None
-            if is_order_unknown and files[index].has_targets:
+            file, table_file = files[index], self.files[index]
+            cause = "release 0.4.0 did not record whether they have replaced the sums again"
+            is_unknown = records[find_last_position(index)].has_replaced_sums is None
+            if is_http_url(table_file.name):
+                cause = "the later bytes of its path may be an edit, or those of another query"
+                later_records = records[digest_positions[file.digest] :]
+                is_unknown = any(
+                    record.path == file.path
+                    and record.has_replaced_sums is not False
+                    and (record.path, record.digest) not in table_files
+                    and record.digest not in self.list_other_digests()
+                    for record in later_records
+                )
+                indices.remove(index)
+            if is_unknown and file.has_targets:
                 raise InputError(
-                    f"{self.files[index].name} has returned to earlier bytes, and release 0.4.0 "
-                    "did not record whether they have replaced the sums again. Run `gradcode "
-                    f"prepare {self.files[index].table_name} DATASET --append --replace` once, "
+                    f"{table_file.name} has returned to earlier bytes, and {cause}. Run `gradcode "
+                    f"prepare {table_file.table_name} DATASET --append --replace` once, "
                     "and then the same for each later correction. Otherwise remove it from --data"
                 )
         return indices
@@ -191,7 +226,7 @@ class SummedTable(Struct, frozen=True):
                 f"{self.files[0].name} has the path and the bytes of a file that the dataset "
                 "already sums, and no query is stored; download it under another name to add it"
             )
-        # A file without targets can be applied again, unless it would overwrite a skipped file.
+        # A file without targets sets only static values, which may overwrite a skipped file's.
         covariate_files = {index: file for index, file in files.items() if not file.has_targets}
         if skipped and not self.rereads_files:
             digests = {record.digest for record in records}
@@ -263,9 +298,7 @@ class SummedTable(Struct, frozen=True):
         periods = {}
         for index, name in names.items():
             selected = _select_splits(corrections, index, index + 1, frequency)
-            hashes = collect_id_hashes(
-                self.source, selected, [index], frequency, requires_target=True
-            )
+            hashes = _collect_id_hashes(self.source, selected, index, frequency)
             periods[index] = ContinuedPeriod(name, hashes)
         return periods
 
@@ -281,16 +314,38 @@ class SummedTable(Struct, frozen=True):
             if (table := merge_target_ranges(ranges[index] for index in run))
         ]
 
-    def plan_restoration(
+    def _find_added_bounds(
+        self,
+        splits: list[SplitSummary],
+        skipped_splits: list[SplitSummary],
+        stored: StoredTimes,
+        frequency: Frequency,
+    ) -> dict[int, tuple[int, int]]:
+        """Return OverlapPlan.added_bounds: of the runs that continue a period of a skipped file."""
+        ranges, resolution = _merge_file_ranges(splits), get_resolution(self.config.frequency)
+        bounds = {index: table.compute_index_bounds(frequency) for index, table in ranges.items()}
+        added, old = dict[int, tuple[int, int]](), stored.target_range
+        for run in group_overlapping_files(bounds):
+            if (
+                (table := merge_target_ranges(ranges[index] for index in run))
+                and not table.intersects_range(old, frequency)
+                and not table.may_restate_rows(old, stored.timestamps, frequency, resolution)
+                and _select_splits(
+                    skipped_splits, *table.compute_index_bounds(frequency), frequency
+                )
+            ):
+                added |= {index: bounds[index] for index in run}
+        return added
+
+    def check_restoration(
         self,
         summary: TableSummary,
         stored: StoredTimes | None,
         frequency: Frequency,
-        replaced_spans: TimeSpans,
         steps: Sequence[Set[int]],
         records: Sequence[AddedFile],
         is_first_step: bool,
-    ) -> OverlapPlan:
+    ) -> None:
         """The files replace their sums again, unless their periods have gained other rows.
 
         steps has the file indices of this append, and then those of the later ones. The first
@@ -298,7 +353,7 @@ class SummedTable(Struct, frozen=True):
         itself, against the rows that follow those with which its files were accepted.
         """
         if not (stored and self.config.frequency):
-            return OverlapPlan(restored_spans=replaced_spans)
+            return
         digest_timestamps = {record.digest: record.replacement_timestamp for record in records}
         files = added_files.list_added_files(summary, self.files)
         checks = [(summary.splits, stored)] if is_first_step else []
@@ -313,7 +368,6 @@ class SummedTable(Struct, frozen=True):
         for splits, times in checks:
             for name, table in self._list_runs(splits, frequency):
                 self._check_periods(table, summary, times, frequency, name)
-        return OverlapPlan(restored_spans=replaced_spans)
 
     def plan_overlap(
         self,
@@ -342,6 +396,12 @@ class SummedTable(Struct, frozen=True):
         name = self._describe_files(splits, stored.target_range, frequency)
         name = name or self._describe_files(splits, table, frequency)
         skipped_splits = [split for split in summary.splits if split.key[0] in skipped_indices]
+        added: dict[int, tuple[int, int]] = {}
+        if rule == "replace":
+            added = self._find_added_bounds(splits, skipped_splits, stored, frequency)
+            splits = [split for split in splits if split.key[0] not in added]
+            if not (table := merge_target_ranges(split.target_range for split in splits)):
+                return OverlapPlan("add")
         if rule in REPLACING_RULES:
             runs = [(name, table)]
             if not bounds and self._describe_files(skipped_splits, table, frequency):
@@ -361,11 +421,4 @@ class SummedTable(Struct, frozen=True):
         periods = {}
         if rule == "replace" and self.config.frequency:
             periods = self._find_continued_periods(splits, stored.target_range, frequency)
-        return OverlapPlan(
-            rule,
-            bounds,
-            name,
-            continued_periods=periods,
-            withdraws_plans=rule in REPLACING_RULES,
-            skipped_plan_indices=list_planned_indices(skipped_splits, frequency).tolist(),
-        )
+        return OverlapPlan(rule, bounds, name, continued_periods=periods, added_bounds=added)

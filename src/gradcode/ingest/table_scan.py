@@ -3,7 +3,7 @@
 import multiprocessing
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 import pyarrow.compute as pc
@@ -71,7 +71,7 @@ class SplitSummary(Struct, frozen=True, array_like=True):
     target_range: TargetRange | None
     conventions: list[list[str]]
     chunk_digests: list[str]  # If another command reads the rows again.
-    planned_counts: dict[int, int] = {}  # Rows without a target by rounded timestamp, for means.
+    planned_row_count: int = 0  # With data.duplicates = "sum".
 
 
 class TableSummary(Struct, frozen=True):
@@ -108,7 +108,7 @@ class _SplitResult(Struct):
     times: list[TimeSummary] = []
     chunks: list[SortedChunk] = []
     daily_target_counts: list[dict[int, int]] = []
-    planned_counts: list[dict[int, int]] = []
+    planned_row_count: int = 0
     closing_times: list[ClosingTimes] = []
     day_bounds: list[int] = []
     weekly_profile: WeeklyProfile | None = None
@@ -155,6 +155,13 @@ def _match_target_timestamps(chunk: Chunk) -> np.ndarray:
     if (is_absent := np.isnan(chunk.values[0])).any():
         return np.bincount(chunk.time_codes[~is_absent], minlength=len(chunk.timestamps)) > 0
     return np.ones(len(chunk.timestamps), bool)
+
+
+def match_planned_rows(chunk: Chunk) -> np.ndarray:
+    """Return whether each row has a covariate and no target."""
+    is_planned = np.isnan(chunk.values[0])
+    is_planned[is_planned] = ~np.all([np.isnan(v[is_planned]) for v in chunk.values[1:]], axis=0)
+    return is_planned
 
 
 def _count_rows(chunk: Chunk, is_counted: np.ndarray, time_keys: IntegerArray) -> dict[int, int]:
@@ -251,9 +258,8 @@ class TableScanner:
             counts = np.bincount(chunk.time_codes, np.abs(chunk.values[0]) > 0, len(has_target))
             profile = compute_weekly_profile(get_clock_times(chunk.timestamps), counts)
             result.weekly_profile = merge_weekly_profiles([result.weekly_profile, profile])
-            if self._config.future_columns:
-                rounded = round_timestamps(chunk.timestamps, name)
-                result.planned_counts.append(_count_rows(chunk, np.isnan(chunk.values[0]), rounded))
+        if self._config.duplicates == "sum" and self._config.future_columns:
+            result.planned_row_count += int(np.count_nonzero(match_planned_rows(chunk)))
         if has_long_sums(self._config):
             result.day_bounds += find_day_bounds(chunk.timestamps[has_target]).tolist()
         if depends_on_last_date(self._config):
@@ -280,17 +286,6 @@ class TableScanner:
             if batch.chunk is not None:
                 self._add_chunk(result, batch.chunk)
         return result
-
-    def scan_times(self, splits: Sequence[SplitSummary]) -> TimeSummary:
-        """Read splits again for their times. It must be the scanner's only scan."""
-        conventions = {split.key: split.conventions for split in splits}
-        results = map_splits(
-            self._source,
-            sorted({file_index for file_index, _ in conventions}),
-            conventions.__contains__,
-            lambda key, parse: self._scan_split(key, parse, conventions[key]),
-        )
-        return _merge_times(results)
 
     def scan_table(self, earlier: Sequence[EarlierColumn], part: Part) -> TableSummary:
         """Scan a part of the table. earlier describes the data that it continues, if any."""
@@ -343,7 +338,7 @@ class TableScanner:
                 merge_target_ranges(result.target_ranges),
                 choices[result.key[0]],
                 result.chunk_digests,
-                _merge_counts(result.planned_counts),
+                result.planned_row_count,
             )
             for result in results
         ]
@@ -406,31 +401,43 @@ def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
     )
 
 
+def describe_first_row(
+    source: RowSource, splits: Iterable[SplitSummary], match_rows: Callable[[Chunk], np.ndarray]
+) -> str | None:
+    """Return the file and the position of the first row of splits that match_rows selects."""
+    conventions = {split.key: split.conventions for split in splits}
+
+    def find_row(key: SplitKey, parse: SplitParser) -> None:
+        for batch in parse(conventions[key]):
+            if batch.chunk and (is_match := match_rows(batch.chunk)).any():
+                raise _RowFound(batch.describe_row(int(is_match.argmax())))
+
+    try:
+        file_indices = sorted({key[0] for key in conventions})
+        map_splits(source, file_indices, conventions.__contains__, find_row)
+    except _RowFound as row:
+        return str(row)
+    return None
+
+
 def describe_timestamp_error(
     error: TimestampError, source: RowSource, summary: TableSummary, config: DataConfig
 ) -> str | None:
     """Return the message of error with its file and row, if the table has such a row."""
-    splits = {}
-    for split in summary.splits:
+
+    def may_have_row(split: SplitSummary) -> bool:
         low, high = round_timestamps(np.array(split.timestamp_range), config.frequency)
-        if low <= error.timestamp <= high:
-            splits[split.key] = split
+        return bool(low <= error.timestamp <= high)
 
-    def find_row(key: SplitKey, parse: SplitParser) -> None:
-        for batch in parse(splits[key].conventions):
-            if chunk := batch.chunk:
-                timestamps = round_timestamps(chunk.timestamps, config.frequency)
-                is_match = (timestamps == error.timestamp)[chunk.time_codes]
-                if error.series_hash is not None:
-                    is_match &= (hash_ids(chunk.ids) == error.series_hash)[chunk.series_codes]
-                if is_match.any():
-                    raise _RowFound(batch.describe_row(int(is_match.argmax())))
+    def match_rows(chunk: Chunk) -> np.ndarray:
+        timestamps = round_timestamps(chunk.timestamps, config.frequency)
+        is_match = (timestamps == error.timestamp)[chunk.time_codes]
+        if error.series_hash is not None:
+            is_match &= (hash_ids(chunk.ids) == error.series_hash)[chunk.series_codes]
+        return np.asarray(is_match)
 
-    try:
-        map_splits(source, sorted({key[0] for key in splits}), splits.__contains__, find_row)
-    except _RowFound as row:
-        return f"{row}: the time {error}"
-    return None
+    row = describe_first_row(source, filter(may_have_row, summary.splits), match_rows)
+    return row and f"{row}: the time {error}"
 
 
 class _RowFound(Exception):

@@ -17,13 +17,19 @@ from msgspec.structs import replace
 from gradcode.calendars.frequency import Frequency
 from gradcode.calendars.timestamps import compute_time_indices
 from gradcode.errors import InputError
-from gradcode.ingest.added_files import AddedFile, map_chunks, match_records, sum_row_hashes
+from gradcode.ingest.added_files import (
+    AddedFile,
+    list_added_files,
+    map_chunks,
+    match_records,
+    sum_row_hashes,
+)
 from gradcode.ingest.group_writer import TimeSpans, merge_time_spans
 from gradcode.ingest.overlap import group_overlapping_files
 from gradcode.ingest.row_sources import TableSource
 from gradcode.ingest.table_scan import Part, TableScanner, TableSummary
 from gradcode.schema.config import DataConfig
-from gradcode.stores.blobs import is_http_url, open_blob_reader, read_chunks, write_chunks
+from gradcode.stores.blobs import open_blob_reader, read_chunks, write_chunks
 from gradcode.tables.chunks import Chunk
 from gradcode.tables.conventions import EarlierColumn
 from gradcode.tables.table_files import TableFile
@@ -173,8 +179,7 @@ class NightTable:
             )
         indices = defaultdict[int, list[int]](list)
         for split in self._summary.splits:
-            file_record = files[index := split.key[0]]
-            if file_record.has_replaced_sums or (index in unknown and not file_record.has_targets):
+            if files[index := split.key[0]].has_replaced_sums and files[index].has_targets:
                 timestamps = np.array(split.timestamp_range)
                 indices[index] += compute_time_indices(timestamps, frequency).tolist()
         runs = group_overlapping_files({i: (min(v), max(v) + 1) for i, v in indices.items()})
@@ -202,15 +207,12 @@ class NightTable:
         }
 
     def list_unrecorded_files(self) -> set[int]:
-        """Return the files at paths that no night has appended, except HTTP URLs.
+        """Return the files at paths that no night has appended."""
+        paths = self._path_digests
+        return {index for index, item in enumerate(self._file_records) if item.path not in paths}
 
-        AddedFile.path has no query and no credentials, so other bytes there may be another table.
-        """
-        return {
-            index
-            for index, item in enumerate(self._file_records)
-            if item.path not in self._path_digests and not is_http_url(self._files[index].name)
-        }
+    def compute_summed_digests(self) -> set[str]:
+        return {file.digest for file in list_added_files(self._summary, self._files).values()}
 
     def find_previous_digests(self) -> dict[int, list[str]]:
         """Return, by file index, each FileRecord.summed_digest of its path's last append."""

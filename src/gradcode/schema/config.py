@@ -158,6 +158,8 @@ class DataConfig(Section, frozen=True):
     open_column: str | UnsetType = UNSET  # "" declares that no column marks closures.
     # Covariates that are not known in advance. A dataset stores them as future columns.
     past_columns: Annotated[tuple[str, ...], Meta(max_length=64)] | UnsetType = UNSET
+    # For `prepare` with sums: a row with a covariate and no target, in no covariate table.
+    empty_targets: Literal["error", "skip"] | UnsetType = UNSET
     # A static column, or target_column for the volume of each window's context.
     weight_column: str | UnsetType = UNSET
 

@@ -77,9 +77,13 @@ def _read_table(
         config = replace(config, past_columns=copy.manifest.config.past_columns)
     # The output of `prepare` has other blocks than the dataset that a job makes of a table.
     if config.path and (copy is None or copy.manifest.group_starts is not None):
-        prepared = prepare_dataset(config.path, str(directory), config, options)
-        if prepared.dataset.digest == digest:
-            return prepared.dataset
+        variants = [(replace(config, empty_targets="skip"), options)]
+        if config.duplicates == "sum":  # Release 0.4.1 or earlier may have prepared the dataset.
+            variants.append((config, replace(options, stores_plans=True)))
+        for variant in variants:
+            prepared = prepare_dataset(config.path, str(directory), *variant)
+            if prepared.dataset.digest == digest:
+                return prepared.dataset
     if config.path and options.reads_as_release_4:
         options = replace(options, expects_appends=False)
         return prepare_dataset(config.path, str(directory), config, options).dataset
