@@ -29,7 +29,8 @@ import numpy as np
 from gradcode.dataset.covariate_join import JoinedDataset
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
-from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+from gradcode.ingest.prepare import prepare_dataset
+from gradcode.ingest.prepare_options import PrepareOptions
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_blob_reader
 from gradcode.tasks.forecaster.covariates import create_join

@@ -16,7 +16,8 @@ from data.test_appends import list_seeds
 
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
-from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+from gradcode.ingest.prepare import prepare_dataset
+from gradcode.ingest.prepare_options import PrepareOptions
 from gradcode.schema.config import DataConfig
 
 ZONE_NAMES = ["Europe/Berlin", "America/New_York", "Europe/London", "Asia/Tokyo"]

@@ -30,7 +30,8 @@ from gradcode.dataset.reader import find_dataset
 from gradcode.dataset.windows import WindowReader
 from gradcode.errors import InputError
 from gradcode.ingest import dataset_writer, group_writer, worker_pool
-from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+from gradcode.ingest.prepare import prepare_dataset
+from gradcode.ingest.prepare_options import PrepareOptions
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tables import parquet_files
@@ -334,7 +335,7 @@ def test_job_of_an_earlier_release_resumes_on_a_table_that_it_misread(tmp_path, 
         patch.setattr(
             "gradcode.calendars.calendar_inference.find_irregular_series", lambda *_: None
         )
-        patch.setattr("gradcode.ingest.prepare.check_absent_dates", lambda *_: None)
+        patch.setattr("gradcode.ingest.calendar_plan.check_absent_dates", lambda *_: None)
         spec = create_spec(tmp_path / "run", table, revision=3, horizon=2)
     assert str(find_dataset(str(tmp_path / "run")).manifest.frequency) in ("1 day", "1 month")
     assert resume_inputs(spec, table, tmp_path / "work").manifest == spec.inputs.manifest

@@ -15,7 +15,7 @@ from gradcode.dataset import pointer_file
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import GradcodeError, InputError
 from gradcode.ingest import dataset_writer, prepare
-from gradcode.ingest.prepare import PrepareOptions
+from gradcode.ingest.prepare_options import PrepareOptions
 from gradcode.stores import blobs
 from gradcode.tables import parquet_files
 

@@ -20,7 +20,7 @@ from data.test_appends import resume_inputs
 
 from gradcode.calendars import calendar_inference
 from gradcode.errors import InputError
-from gradcode.ingest import prepare
+from gradcode.ingest import prepare_options
 
 BUSINESS_DAYS = [day for day in range(138) if day % 7 < 5]
 
@@ -186,7 +186,9 @@ def test_job_of_the_previous_release_resumes_on_its_last_period(tmp_path, monkey
     table = write_csv(tmp_path / "table.csv", [*rows, ("a", f"{get_date(286)} 02:00", 1)])
     with monkeypatch.context() as patch:
         patch.setattr(
-            prepare, "PrepareOptions", partial(prepare.PrepareOptions, reads_as_release_4=True)
+            prepare_options,
+            "PrepareOptions",
+            partial(prepare_options.PrepareOptions, reads_as_release_4=True),
         )
         spec = create_spec(
             tmp_path / "run", table, revision=5, frequency="week", duplicates="sum", horizon=2
@@ -270,7 +272,9 @@ def test_job_of_an_earlier_release_resumes_with_its_incomplete_quarter(tmp_path,
     table = write_csv(tmp_path / "table.csv", build_rows("a", range(0, 1130, 14)))
     data = {"frequency": "quarter", "duplicates": "sum", "horizon": 2}
     with monkeypatch.context() as patch:
-        patch.setattr("gradcode.ingest.prepare.find_incomplete_periods", lambda *_: (None, ()))
+        patch.setattr(
+            "gradcode.ingest.calendar_plan.find_incomplete_periods", lambda *_: (None, ())
+        )
         spec = create_spec(tmp_path / "run", table, revision=3, **data)
     assert resume_inputs(spec, table, tmp_path / "work").manifest == spec.inputs.manifest
 

@@ -22,7 +22,8 @@ from data.test_appends import list_files, list_seeds, small_layout  # noqa: F401
 
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
-from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+from gradcode.ingest.prepare import prepare_dataset
+from gradcode.ingest.prepare_options import PrepareOptions
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import write_blob
 

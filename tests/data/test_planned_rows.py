@@ -11,7 +11,8 @@ from data.test_covariate_tables import read_column
 
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
-from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+from gradcode.ingest.prepare import prepare_dataset
+from gradcode.ingest.prepare_options import PrepareOptions
 from gradcode.job_file import replace_values
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_input_reader

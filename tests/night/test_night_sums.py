@@ -10,9 +10,9 @@ from night.test_night_appends import CORRECTION, index_rows, read_targets
 from night.test_night_tables import SUMS
 
 from gradcode.cli.main import main
+from gradcode.dataset.pointer_file import PointerFile
 from gradcode.dataset.reader import find_dataset, read_pointer
 from gradcode.errors import StoreUnavailable
-from gradcode.ingest import prepare
 from gradcode.ingest.unchanged_files import read_table_records
 
 nights = test_night_appends.nights
@@ -218,14 +218,14 @@ def test_interrupted_restoration_is_repeated(nights, tmp_path, monkeypatch, faul
     nights.job_file.write_text(SUMS)
     options = append_corrections(nights, tmp_path, SUCCESSIVE_CORRECTIONS)
     write_table(tmp_path / "history.csv", rows := build_rows(days=range(61)))
-    indices, replace_pointer = count(), prepare.PointerFile.replace_pointer
+    indices, replace_pointer = count(), PointerFile.replace_pointer
 
     def replace_pointer_with_fault(*arguments):
         if next(indices) == fault_index:
             raise StoreUnavailable("outage")
         replace_pointer(*arguments)
 
-    monkeypatch.setattr(prepare.PointerFile, "replace_pointer", replace_pointer_with_fault)
+    monkeypatch.setattr(PointerFile, "replace_pointer", replace_pointer_with_fault)
     assert [nights.run_night(1, *options) for _ in range(2)] == [1, 0]
     expected = index_rows(rows, *SUCCESSIVE_CORRECTIONS.values())
     assert read_targets(nights.state / "dataset") == expected

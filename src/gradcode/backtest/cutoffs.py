@@ -19,13 +19,14 @@ from gradcode.dataset.blocks import Planes
 from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, POINTER_FILE, Pointer
 from gradcode.dataset.reader import Dataset, Panel
 from gradcode.errors import InputError
+from gradcode.ingest.dataset_copies import convert_dataset
 from gradcode.ingest.dataset_times import (
     load_time_converter,
     read_time_summary,
     read_weekly_profile,
 )
 from gradcode.ingest.dataset_writer import WritePlan
-from gradcode.ingest.prepare import PrepareOptions, convert_dataset
+from gradcode.ingest.prepare_options import PrepareOptions
 from gradcode.ingest.row_sources import DatasetSource
 from gradcode.ingest.table_scan import Part, TableScanner
 from gradcode.schema.config import DataConfig

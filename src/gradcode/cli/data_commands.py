@@ -22,7 +22,7 @@ from gradcode.job_file import load_job_settings
 from gradcode.redaction import redact_text
 
 if TYPE_CHECKING:
-    from gradcode.ingest.prepare import PreparedTable
+    from gradcode.ingest.prepare_options import PreparedTable
 
 
 class _MessagePrinter(logging.Handler):
@@ -238,7 +238,8 @@ def _skip_pandas_import() -> None:
 def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
     """Run all stages, or the one that an option names. Return None before the last stage."""
     from gradcode.ingest import split_prepare
-    from gradcode.ingest.prepare import PrepareOptions, prepare_dataset, start_preparation
+    from gradcode.ingest.prepare import prepare_dataset, start_preparation
+    from gradcode.ingest.prepare_options import PrepareOptions
     from gradcode.ingest.table_scan import Part
 
     settings = load_job_settings(arguments.job, arguments.set)

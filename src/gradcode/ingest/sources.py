@@ -17,7 +17,7 @@ from gradcode.ingest.omitted_zeros import check_omitted_zeros
 from gradcode.schema.config import DataConfig
 
 if TYPE_CHECKING:
-    from gradcode.ingest.prepare import PreparedTable
+    from gradcode.ingest.prepare_options import PreparedTable
 
 logger = logging.getLogger("gradcode.data")
 
@@ -130,7 +130,8 @@ def resolve_dataset(config: DataConfig, work_directory: Path) -> tuple[Dataset, 
                 check_omitted_zeros(dataset, location, is_prepared=True)
         return dataset, location if "://" in location else str(Path(location).resolve())
 
-    from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+    from gradcode.ingest.prepare import prepare_dataset
+    from gradcode.ingest.prepare_options import PrepareOptions
     from gradcode.ingest.synthetic import generate_history, write_history
 
     with tempfile.TemporaryDirectory(prefix="gradcode-history-") as directory:

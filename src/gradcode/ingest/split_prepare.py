@@ -14,7 +14,8 @@ from msgspec import Struct
 from gradcode.common.hashing import compute_object_digest
 from gradcode.errors import InputError, StoreUnavailable
 from gradcode.ingest.dataset_writer import PartSummary
-from gradcode.ingest.prepare import Preparation, PreparedTable
+from gradcode.ingest.prepare import Preparation
+from gradcode.ingest.prepare_options import PreparedTable
 from gradcode.ingest.table_scan import (
     Part,
     TableScanner,
@@ -53,9 +54,9 @@ def _digest_inputs(preparation: Preparation, summary: TableSummary | None = None
     # The table's own path may differ between the machines.
     names = [file.name.removeprefix(file.table_name) for file in preparation.files]
     names += [file.plain_name.rpartition("/")[2] for file in preparation.files[:1]]
-    options = preparation.options
+    options = preparation.context.options
     write_inputs = summary and (summary, options.replaces_values, options.identical_files)
-    inputs = names, preparation.config, preparation.old_pointer, write_inputs
+    inputs = names, preparation.config, preparation.context.old_pointer, write_inputs
     return compute_object_digest((STAGE_FORMAT_VERSION, *inputs))
 
 
@@ -147,17 +148,19 @@ def scan_part(preparation: Preparation, part: Part) -> TableSummary:
 def write_part(preparation: Preparation, part: Part) -> PartSummary:
     summary = _merge_scans(preparation, _read_scans(preparation, part.count))
     summary, plan, _ = preparation.plan_dataset(summary)
-    result = preparation.create_writer(summary, plan).write_part(part, preparation.memory_limit)
+    result = preparation.create_writer(summary, plan).write_part(
+        part, preparation.context.memory_limit
+    )
     _write_result(preparation, "write", part, _digest_inputs(preparation, summary), result)
     return result
 
 
 def commit_parts(preparation: Preparation, count: int) -> PreparedTable:
     _check_scanned_table(preparation, scans := _read_scans(preparation, count))
-    summary, plan, times = preparation.plan_dataset(_merge_scans(preparation, scans))
+    summary, plan, calendar = preparation.plan_dataset(_merge_scans(preparation, scans))
     inputs_digest = _digest_inputs(preparation, summary)
     parts = _read_results(preparation, "write", count, inputs_digest, PartSummary)
-    prepared = preparation.commit_dataset(summary, plan, times, parts)
+    prepared = preparation.commit_dataset(summary, plan, calendar, parts)
     try:
         _delete_results(preparation.location, count)
     except OSError as error:  # The commit has succeeded, and no later stage uses these results.

@@ -44,7 +44,7 @@ def _copy_blobs(digests: Iterable[str], read_blob: BlobReader, work_directory: P
 
 def _reproduce_job_dataset(expected: Dataset, dataset: Dataset, work_directory: Path) -> bool:
     """Return whether dataset has the rows of expected, a job's copy; if so, it has been written."""
-    from gradcode.ingest.prepare import copy_dataset
+    from gradcode.ingest.dataset_copies import copy_dataset
 
     if dataset.manifest.target_count != expected.manifest.target_count:
         return False
@@ -68,7 +68,8 @@ def _read_table(
     stored: JobSpec, config: DataConfig, copy: Dataset | None, digest: str, directory: Path
 ) -> Dataset:
     """Write the table's dataset to directory, in the layout that has the given digest if any."""
-    from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+    from gradcode.ingest.prepare import prepare_dataset
+    from gradcode.ingest.prepare_options import PrepareOptions
 
     options = PrepareOptions(reads_as_release_4=not stored.rules.has_current_table_reader)
     if copy is not None:  # Then the covariate tables need not exist any more.

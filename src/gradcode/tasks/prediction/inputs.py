@@ -11,8 +11,10 @@ from gradcode.dataset.covariate_join import JoinedDataset
 from gradcode.dataset.manifest import COMPLETENESS_KEYS
 from gradcode.dataset.reader import SCHEMA_KEYS, Dataset, find_dataset
 from gradcode.errors import InputError
+from gradcode.ingest.dataset_copies import adapt_dataset
 from gradcode.ingest.dataset_times import check_dataset_end
-from gradcode.ingest.prepare import PreparedTable, PrepareOptions, adapt_dataset, prepare_dataset
+from gradcode.ingest.prepare import prepare_dataset
+from gradcode.ingest.prepare_options import PreparedTable, PrepareOptions
 from gradcode.ingest.sources import is_key_set, merge_dataset_config
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_blob_reader
