@@ -138,13 +138,14 @@ def test_stored_plan_is_removed_only_with_a_covariate_table_and_its_current_peri
     assert count_promotion_days("dataset", "plan.csv") == [[1, 0]] * 2
 
 
-def test_summed_file_with_planned_rows_may_stay_in_its_directory():
+def test_summed_file_with_planned_rows_may_stay_in_its_directory(caplog):
     Path("tables").mkdir()
     write_days("tables/0.csv", "ab", range(70), range(70, 84), [72])
     prepare_as_release_0_4_1("tables")
     write_days("plan.csv", "ab", [], range(71, 77))
     write_days("tables/1.csv", "ab", [70], [])
     run_prepare("tables", LISTED_PLAN, "--set=data.overlap=add")
+    assert "no longer has planned values from 2024-03-11 on" in caplog.text
     assert find_dataset("dataset").digest == compute_expected_digest(range(71), [])
 
 

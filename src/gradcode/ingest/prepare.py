@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 
+import numpy as np
 from msgspec.structs import replace
 
 from gradcode.calendars.frequency import Frequency
@@ -215,6 +216,9 @@ class Preparation:
         pointer_file.protect_blobs(prepared.list_blobs)
         # The pointer is written last, so an interrupted run leaves the previous dataset readable.
         pointer_file.replace_pointer(pointer)
+        if stored_plan := plan.overlap.stored_plan:
+            [time] = plan.frequency.format_indices(np.array([stored_plan.start]))
+            logger.warning("The dataset no longer has planned values from %s on.", time)
         if not context.options.prunes_blobs:
             return prepared
         count = pointer_file.prune_blobs(
