@@ -71,6 +71,18 @@ def test_the_next_leader_judges_a_stored_dispute(lie, failover_count):
     assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
 
 
+def test_a_dispute_that_is_not_stored_delays_no_earlier_version():
+    simulation, _ = start_lie(replace(THREE_SITES, write_seconds=1.0), **LIES["attestation"])
+    keys, save_note = [], simulation.leader.save_note
+    simulation.leader.save_note = lambda key, *rest: (
+        keys.append(key) if key == NOTE_KEY else save_note(key, *rest)
+    )
+    simulation.run_until(lambda: keys)
+    assert simulation.leader.core.pipeline.saved.state.version < LIE_VERSION - 2
+    simulation.run_for_seconds(5)
+    assert len(simulation.history.commits) == LIE_VERSION - 1
+
+
 @pytest.mark.parametrize("lie", LIES)
 def test_no_version_is_saved_until_the_disputes_about_it_are_stored(lie):
     simulation, _ = start_lie(**LIES[lie])

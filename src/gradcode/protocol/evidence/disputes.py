@@ -1,4 +1,4 @@
-"""Open disputes: durable before the next save, and decided off the critical path."""
+"""Open disputes: durable before the save of their version, and decided off the critical path."""
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
@@ -72,7 +72,8 @@ class Disputes:
         self._cases: dict[tuple[StepContext, Bounds], Case] = {}
         self._closed: list[Case] = []  # They stay in the note until their outcomes are durable.
         self._true_digests: dict[tuple[StepContext, Bounds], Mapping[bytes, bytes | None]] = {}
-        self._change_count = self._written_count = 0  # Of the changes that add evidence.
+        self._change_count = 0  # Of the changes that add evidence.
+        self._unwritten_changes: dict[int, int] = {}  # By version: the count at its last change.
         self._is_writing = self._is_note_stale = False
         stored_type = list[tuple[StepContext, list[Dispute]]]
         for context, disputes in msgspec.msgpack.decode(
@@ -82,10 +83,9 @@ class Disputes:
                 self._cases.update({(context, d.shards): Case(context, d) for d in disputes})
         self.inherited_contexts = {context for context, _ in self._cases}  # Of earlier terms.
 
-    @property
-    def is_durable(self) -> bool:
-        """Whether the next leader would read every open dispute."""
-        return self._written_count == self._change_count
+    def is_durable(self, version: int) -> bool:
+        """Return whether the next leader would read every open dispute up to version."""
+        return all(other > version for other in self._unwritten_changes)
 
     def has_open_case(self, saved_version: int) -> bool:
         """Return whether a dispute about a saved version, or about the next, awaits its outcome."""
@@ -101,10 +101,10 @@ class Disputes:
             case = self._cases.setdefault((context, shards), Case(context, Dispute(shards)))
             if statement not in case.dispute.statements:
                 case.dispute.statements.append(statement)
-                self._record_change()
+                self._record_change(context.version)
             if accuser is not None and accuser not in case.dispute.accusers:
                 case.dispute.accusers.append(accuser)
-                self._record_change()
+                self._record_change(context.version)
 
     def record_save(self, context: StepContext, key: bytes, digests: Mapping[int, bytes]) -> None:
         """Note which summary of each disputed shard the step's save relies on."""
@@ -113,7 +113,7 @@ class Disputes:
             summary = (key, digests[shard])
             if case.context == context and stop == shard + 1 and dispute.saved_summary != summary:
                 dispute.saved_summary = summary
-                self._record_change()
+                self._record_change(context.version)
 
     def discard_save(self, context: StepContext) -> None:
         """Undo record_save for an attempt that will not be saved.
@@ -123,7 +123,7 @@ class Disputes:
         for case in (*self._closed, *self._cases.values()):
             if case.context == context:
                 case.dispute.saved_summary = None
-        self._record_change()  # The stored note can also have cases that are no longer in _closed.
+        self._record_change(0)  # The stored note can also have cases that _closed lacks.
 
     def advance(self, saved_version: int, source: WeightSource, are_outcomes_saved: bool) -> None:
         """Judge the disputes whose parent is saved, since only those can be checked again."""
@@ -176,8 +176,9 @@ class Disputes:
                 signers.pop(name, None)
         return signers
 
-    def _record_change(self) -> None:
+    def _record_change(self, version: int) -> None:
         self._change_count += 1
+        self._unwritten_changes[version] = self._change_count
         self._is_note_stale = True
 
     def _is_contested(self, case: Case) -> bool:
@@ -266,7 +267,8 @@ class Disputes:
         self._is_writing, self._is_note_stale = True, False
 
         def finish_write() -> None:
-            self._is_writing, self._written_count = False, change_count
+            changes, self._is_writing = self._unwritten_changes.items(), False
+            self._unwritten_changes = {key: n for key, n in changes if n > change_count}
 
         note = msgspec.msgpack.encode(list(by_context.items()))
         self._environment.save_note(NOTE_KEY, note, finish_write)
