@@ -57,6 +57,48 @@ are exchanged only if that makes the slowest team 10% faster.
 Shorter steps made ten colluders in one group cost 3.2 median steps (limit 3): two of its bundles had parity errors,
 and the two whose senders all lied took a correction each. The leader now computes all four at once: 1.3 steps.
 
+## The last audits
+
+The plan of version N + 2 needs the verified summaries of N, so a step takes at least half of the time from a plan to
+its last audit. On 480 machines that audit ended after 3.7 to 5.4 s, and the 95th percentile after 2.9 to 3.3 s. The
+trace showed four causes:
+
+- An audit waited behind the next step's bundle on a straggler. Only idle workers took audits over, and they had
+  started those of the next step.
+- A straggler that had finished its bundle got a replacement audit of the same step, and was slow again.
+- A new bundle went to the front of the leader's queue although an audit was running. The leader then timed the wrong
+  task, and could move the running one.
+- Workers that held five gradients idled until the previous step was verified.
+
+The mean step of 240 simulated workers with the task times of that run (0.44 s an audit, 0.6 s a bundle, 2% stragglers),
+whose capacity allows 1.39 s:
+
+| Change | Step | Verified after |
+| --- | --- | --- |
+| Before | 1.64 s | 3.25 s |
+| The first three fixed together | 1.54 s | 3.07 s |
+| A sixth gradient, if the worker has spare memory | 1.45 s | 2.87 s |
+| Nine gradients (not kept) | 1.45 s | 2.86 s |
+
+A smaller margin for a move, an earlier deadline and a later race each changed the step by under 0.03 s.
+
+On 48 Zen 4 machines, the median step then took 2.62 s. The mean task times of that run allow about 2.55 s.
+
+The search for audits to move visits every worker in each tick. With 1,200 simulated workers it takes about 40 ms of the
+leader's step. With 2,000, one pair of runs on a loaded machine gave 960 ms for the event loop before it, and 1,189 ms
+with a first attempt to shorten it.
+
+Two further changes were tried together, and are not merged:
+
+| Change | Its own gain in simulation |
+| --- | --- |
+| Search once in 90 microseconds for each worker | 6 ms, not 38, with 1,200 workers |
+| A worker keeps its audits unless another would finish earlier by half of the workers' idle time | At 4M parameters, 25% of the tasks read a new shard, not 32%. The step stays at 0.25 s. On 480 real machines, 70% of the audits did, and took 69 ms, not 48. |
+
+With them, the loss of a site of 160 simulated workers took 3.7 s, not 1.6 s, and the test's limit is 3.5 s. Recruits for its
+bundles were ordered one at a time for 1.3 s, and one bundle went through five senders. The cause is not known. It may be
+budgets that the resends of rerouted slices had spent, so other timings can probably show it too.
+
 ## The leader's CPU time
 
 `python -m simulation.leader_load` times the state machine in the simulation, and then replays its frames over TLS.

@@ -20,6 +20,7 @@ from protocol.protocol_fixtures import (
     select_frames,
 )
 from simulation.cluster import Simulation
+from simulation.fleet import FleetModel, FleetSimulation
 
 from gradcode.protocol.leader import scheduler
 from gradcode.protocol.leader.fleet import Member
@@ -78,6 +79,52 @@ def test_a_worker_without_spare_memory_holds_few_gradients(factors, monkeypatch)
     # 1.8 shares of 2.75 tasks. A worker that has all five in one step still gets its next bundle.
     assert max(counts) == 5 + (len(factors) > 1)
     assert (simulation.clock.now - started_at) / TIMED_COUNT < 1.2 * 2.75
+
+
+@pytest.mark.long
+def test_the_audits_of_busy_workers_do_not_wait_for_stragglers(monkeypatch):
+    """The plan of version N + 2 waits for the verification of N. 2% of the workers straggle."""
+    monkeypatch.setattr(scheduler, "SMALL_HELD_VALUE_COUNT", 0)
+    model = FleetModel(96, step_count=30, shard_seconds=0.35, paused_share=0, upload_seconds=0.4)
+    intervals = finish_simulation(FleetSimulation(model)).list_intervals()[:-2]
+    assert fmean(intervals) < 1.24 * 2.75 * model.shard_seconds
+
+
+def test_no_replacement_goes_to_a_late_worker():
+    """The network limits this job, and the straggler's recent tasks were the fastest."""
+    schedule = replace(SCHEDULE, latency_seconds=1.5, jitter=0.0)
+    simulation = start_fleet((0.85,) + (1,) * 47, schedule)
+    tasks = run_until_planned(simulation, WARMUP_COUNT + 3).attempt.tasks
+    straggler, scheduler = simulation.clients["worker-0"], simulation.leader.core._scheduler
+    straggler.compute_factor = 5
+    simulation.run_until(lambda: straggler.name in tasks.late_names)
+    simulation.run_until(lambda: not scheduler._queues[straggler.name].is_overdue)
+    frames = record_frames(simulation)
+    for name in SCHEDULE.worker_names[-12:]:
+        scheduler.deactivate_worker(tasks, name)
+    simulation.run_for_seconds(0.5)
+    names = {
+        frame.receiver
+        for frame in select_frames(frames, Assign)
+        if any(task.step_id == tasks.step_id for task in frame.message.tasks)
+    }
+    assert len(names) >= 12
+    assert straggler.name not in names
+
+
+def test_a_new_bundle_is_queued_behind_the_running_audit():
+    """Otherwise the leader would time the wrong task, and could move the running one."""
+    simulation = start_fleet((1, 1.3, 1.7))
+    step = run_until_planned(simulation, WARMUP_COUNT + 4)
+    queues = simulation.leader.core._scheduler._queues.values()
+    indexes = [
+        index
+        for queue in queues
+        for index, entry in enumerate(queue.entries)
+        if entry.step is step.attempt.tasks and not entry.task.is_audit
+    ]
+    assert max(indexes) == 1
+    assert indexes.count(1) > len(indexes) / 2
 
 
 def test_the_faster_workers_of_a_group_are_spread_over_its_teams():

@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import lru_cache, partial
 
 import numpy as np
+import psutil
 from msgspec.structs import replace
 
 from gradcode._native import get_instruction_set
@@ -64,6 +65,7 @@ MIN_FREE_DELAY_SECONDS = 0.05
 TICK_SECONDS = 0.02  # While a download is in progress.
 DRAIN_SECONDS = 1.0
 SPARE_MEMORY_FRACTION = 0.25
+WORKING_BYTES_PER_PARAMETER = 16  # Of a worker with its relay and an equal share of the gradients.
 MIN_RELOAD_SECONDS, MAX_RELOAD_SECONDS = 5.0, 600.0  # After a failed load of the job.
 
 
@@ -74,6 +76,13 @@ def _free_job_memory(job: weakref.ref[JobResources], retry_seconds: float) -> No
     if job() is not None:
         loop = asyncio.get_running_loop()
         loop.call_later(retry_seconds, _free_job_memory, job, 2 * retry_seconds)
+
+
+def measure_spare_bytes(parameter_count: int) -> int:
+    """Return the memory for further gradients. A new worker has not allocated its buffers yet."""
+    usable_bytes = get_available_memory() + psutil.Process().memory_info().rss
+    free_bytes = max(usable_bytes - WORKING_BYTES_PER_PARAMETER * parameter_count, 0)
+    return int(SPARE_MEMORY_FRACTION * free_bytes)
 
 
 class Worker(Network):
@@ -239,7 +248,7 @@ class Worker(Network):
 
     def _send_probe(self, probe: Probe) -> None:
         weights_ids = self._core.store.list_known_ids() if self._core else ()
-        spare_bytes = int(SPARE_MEMORY_FRACTION * get_available_memory())
+        spare_bytes = measure_spare_bytes(self._spec.inputs.parameter_count) if self._spec else 0
         probe = replace(probe, weights_ids=weights_ids, spare_bytes=spare_bytes)
         versions = self._core.list_spent_versions() if self._core else ()
         self.send_frame(LEADER, replace(probe, spent_versions=versions))
