@@ -31,6 +31,7 @@ from gradcode.protocol.leader.home_group_note import (
     encode_former_groups,
     encode_home_groups,
 )
+from gradcode.schema.config import CompressionConfig
 
 SCHEDULE = Schedule(
     coding=WORKER_AUDITS,
@@ -218,10 +219,11 @@ def test_diana_job_with_a_spike_and_fast_colluders_ends_in_time():
     assert run_attack(draw_attack(FIRST_REGROUPING_SEED + 960))[1] == []
 
 
-@pytest.mark.long
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spike stays in the reference")
-def test_diana_job_with_a_spike_in_a_grown_fleet_ends_in_time():
-    violations = run_attack(draw_attack(947614816))[1]
-    if any(not violation.startswith("unfinished job") for violation in violations):
-        pytest.fail(str(violations))
-    assert violations == []
+def test_workers_send_the_bundles_of_a_diana_job_again_two_versions_after_a_spike():
+    compression = CompressionConfig(reference="diana")
+    schedule = Schedule(compression=compression, step_count=6, amplitudes={(2, 0): 3000.0})
+    simulation = Simulation(schedule)
+    simulation.run_until()
+    counts = [commit.record.metrics.event_counts for commit in simulation.history.commits]
+    assert [item.get("supplied_bundles", 0) for item in counts[3:]] == [0, 0, 0]

@@ -6,23 +6,23 @@ from protocol.protocol_fixtures import ONE_GROUP, finish_simulation
 from simulation.cluster import Simulation
 
 from gradcode.common.spans import list_spans
-from gradcode.protocol.messages import Part
+from gradcode.protocol.messages import Attestation, Part
 from gradcode.schema.trace import ReportedSpan
 
 
 @pytest.mark.parametrize(
-    ("part_delay", "write_seconds", "expected"),
-    [(0.3, 0.02, "owners"), (0, 0.02, "verification"), (0, 3, "save")],
+    ("delayed_type", "write_seconds", "expected"),
+    [(Part, 0.02, "owners"), (Attestation, 0.02, "verification"), ((), 3, "save")],
 )
 def test_the_wait_before_a_plan_names_the_slow_condition(
-    monkeypatch, part_delay, write_seconds, expected
+    monkeypatch, delayed_type, write_seconds, expected
 ):
     monkeypatch.setattr("gradcode.common.spans._spans", [])
     simulation = Simulation(replace(ONE_GROUP, step_count=10, write_seconds=write_seconds))
     draw_latency = simulation.draw_latency
 
     def add_delay(sender, receiver, message, payload):
-        delay = part_delay * isinstance(message, Part)
+        delay = 0.3 * isinstance(message, delayed_type)
         return draw_latency(sender, receiver, message, payload) + delay
 
     simulation.draw_latency = add_delay
