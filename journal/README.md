@@ -108,6 +108,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Covariate tables, defaults and declared closures](design/covariate-tables.md)
 - [Keeping the records of planned rows](design/planned-rows-comparison.md)
 - [Future covariates on small tables](design/covariate-effects.md)
+- [A quasi-likelihood regression for the covariate effects](design/likelihood-model.md)
 - [Changes of level](design/level-changes.md)
 - [The default schedule and batch of a long job and a large fleet](design/schedule-and-batch.md)
 - [A dataset of 3 TB](design/large-datasets.md)

@@ -87,7 +87,7 @@ def test_closed_days_of_a_constant_table_are_forecast_as_zero(tmp_path):
     forecasts, weights = compute_forecasts(spec, tmp_path)
     np.testing.assert_allclose(forecasts, targets[:, -HORIZON:], atol=1)
     assert judge_weights(spec, weights)[0].result == "passed"
-    assert load_model(str(tmp_path / "model")).description.format_version == 6
+    assert load_model(str(tmp_path / "model")).description.format_version == 7
 
 
 @pytest.mark.long

@@ -123,7 +123,7 @@ def test_sparse_covariate_gets_a_factor_beside_that_of_a_closure(tmp_path):
     assert compute_wape(compute_forecasts(spec, tmp_path)[0], targets) < 0.07
 
 
-def test_sparse_covariate_has_an_effect_beside_an_offset(tmp_path):
+def test_sparse_covariate_has_an_effect_beside_an_additive_one(tmp_path):
     targets = DEMAND / 4 + 400 * FLAGS + 100 * (CODES % 2)
     is_absent = (PRICES < 2.2) & (np.arange(SHAPE[1]) < 500)
     codes = np.where(is_absent, "", (CODES % 2).astype(str))
@@ -139,8 +139,6 @@ def test_sparse_covariate_has_an_effect_beside_an_offset(tmp_path):
         future_columns=("event", "code"),
         covariate_paths=write_covariate_table(tmp_path, CODES % 2, "code"),
     )
-    if open_task(spec).features.covariate_effects.form != "offset":
-        pytest.fail("the effects must be offsets")
     assert compute_wape(compute_forecasts(spec, tmp_path)[0], targets) < 0.15
 
 

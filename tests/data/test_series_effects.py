@@ -63,17 +63,20 @@ def test_holiday_of_a_weekly_schedule_is_compared_with_its_weekday(tmp_path):
     assert factors[7] / factors[0] == pytest.approx(0.15, rel=0.3)
 
 
-def test_past_column_keeps_its_shared_effect(tmp_path, large_table):
+@pytest.mark.parametrize(("correlation", "term_count"), [(0.6, 0), (0.98, 1)])
+def test_past_column_has_a_shared_effect_only_if_it_persists(
+    tmp_path, large_table, correlation, term_count
+):
     generator, logarithms = np.random.default_rng(0), np.zeros((40, len(DAYS)))
     for day in DAYS[1:]:
-        logarithms[:, day] = 0.6 * logarithms[:, day - 1] + generator.normal(0, 0.32, 40)
+        logarithms[:, day] = correlation * logarithms[:, day - 1] + generator.normal(0, 0.05, 40)
     targets = generator.poisson(100 * np.exp(logarithms))
     rows = [(s, get_date(d), y, np.exp(logarithms[s, d])) for (s, d), y in np.ndenumerate(targets)]
     table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
-    terms = open_task(
+    effects = open_task(
         create_spec(tmp_path, table, past_columns=("x",))
-    ).features.covariate_effects.terms
-    assert terms and not any(term.series_values for term in terms)
+    ).features.covariate_effects
+    assert [term.series_values for term in (effects.terms if effects else ())] == [{}] * term_count
 
 
 def test_change_of_level_gives_no_series_its_own_effect_of_a_price(tmp_path, large_table):

@@ -355,6 +355,12 @@ class WindowReader:
     def read_windows(self, series: IntegerArray, origins: IntegerArray) -> Windows:
         return self.fill_forecast_windows(self._read_unfilled_windows(series, origins))
 
+    def read_panel_windows(
+        self, panel: Panel, rows: IntegerArray, origins: IntegerArray
+    ) -> Windows:
+        """Unlike read_windows, keep the closed seasons of a context, as training does."""
+        return self._apply_join(concatenate_windows(self._cut_spread_windows(panel, rows, origins)))
+
     def _read_unfilled_windows(self, series: IntegerArray, origins: IntegerArray) -> Windows:
         starts, parts = np.flatnonzero(np.diff(series // PANEL_SIZE, prepend=-1)).tolist(), []
         for start, stop in pairwise([*starts, len(series)]):

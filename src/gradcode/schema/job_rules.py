@@ -45,7 +45,8 @@ class JobRules(Struct, frozen=True, kw_only=True):
     masks_earlier_levels: bool = True  # A context starts at its last change of level.
     selects_lasting_levels: bool = True  # That mask keeps the season, and skips temporary levels.
     adds_effects_to_warm_starts: bool = True  # Also to the model of a large table that has none.
-    refines_covariate_effects: bool = True  # For sparse series, rare events and uneven volumes.
+    fits_mean_effects: bool = True  # Of a PyTorch model, for the column mean.
+    pools_series: bool = True  # The fits alone decide where a series differs from the others.
     has_weekly_context: bool = True  # By default, for any interval below a day.
     zeroes_idle_phases: bool = True  # Such as a weekday that is zero in the whole context.
     filters_outliers: bool = True
@@ -87,6 +88,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
 _RULES = {JOB_REVISION: JobRules()}
 _RULES[6] = replace(  # Release 0.4.1.
     _RULES[7],
+    pools_series=False,
 )
 _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],
@@ -100,7 +102,7 @@ _RULES[5] = replace(  # Release 0.4.0.
     checks_library_models=False,
     clips_constant_covariates=False,
     selects_lasting_levels=False,
-    refines_covariate_effects=False,
+    fits_mean_effects=False,
     has_weekly_context=False,
     adds_effects_to_warm_starts=False,
     has_current_table_reader=False,

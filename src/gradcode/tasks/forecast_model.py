@@ -26,7 +26,7 @@ DESCRIPTION_FILE = "model.json"
 TORCH_DESCRIPTION_FILE = "torch_model.json"  # Replaces DESCRIPTION_FILE in a PyTorch export.
 WEIGHTS_FILE = "model.safetensors"
 SEASONAL_BASELINE_VERSION, RELATIVE_SCALE_VERSION, COVARIATE_EFFECTS_VERSION = 2, 3, 4
-SERIES_CHECK_VERSION, NEWEST_VERSION = 5, 6
+SERIES_CHECK_VERSION, LASTING_LEVELS_VERSION, NEWEST_VERSION = 5, 6, 7
 
 
 class ModelDescription(Struct, frozen=True, omit_defaults=True):
@@ -50,8 +50,10 @@ class ForecastModel(Struct, frozen=True):
 
 def choose_export_version(features: FeatureSpec, seasonal_naive_weight: float) -> int:
     """Return the lowest format_version whose readers forecast correctly."""
-    if features.selects_lasting_levels:
+    if features.covariate_effects and features.covariate_effects.trusts_small_factors:
         return NEWEST_VERSION
+    if features.selects_lasting_levels:
+        return LASTING_LEVELS_VERSION
     if features.covariate_join is not None or features.masks_earlier_levels:
         return SERIES_CHECK_VERSION
     is_robust = features.has_robust_baseline or features.min_outlier_ratio is not None

@@ -186,7 +186,7 @@ def add_earlier_evidence(
         windows = _replace_single_bursts(features, windows, lookback)
     if features.selects_lasting_levels and is_daily(features.frequency):
         windows = _mask_single_peaks(features, effects, windows, read_earlier_windows)
-    if effects is None:
+    if effects is None or effects.trusts_small_factors:
         return windows
     length, factors = features.context_length, effects.compute_values(windows)
     open_limits = MIN_RELATIVE_FACTOR * factors[:, length:].max(axis=1)

@@ -113,6 +113,8 @@ class CovariateEffects(Struct, frozen=True):
     # Offsets that alone give the forecast after a context of zeros, which has no scale.
     idle_terms: tuple[EffectTerm, ...] = ()
     season_length: int | UnsetType = UNSET  # From revision 6, for compute_checked_values.
+    # From revision 7, the fit alone decides which series ignore a closure.
+    trusts_small_factors: bool | UnsetType = UNSET
 
     def compute_values(self, windows: Windows) -> Float64Array:
         """Return [sample, time]: the combined effect of all terms."""
@@ -124,7 +126,7 @@ class CovariateEffects(Struct, frozen=True):
     def compute_checked_values(self, windows: Windows) -> Float64Array:
         """Like compute_values, without the small factors of a window whose context refutes them."""
         values, length = self.compute_values(windows), windows.history.shape[1]
-        if self.form == "offset":
+        if self.form == "offset" or self.trusts_small_factors:
             return values
         is_small, is_present = find_small_factors(values, windows), ~np.isnan(windows.history)
         masks = is_small[:, :length] & is_present, ~is_small[:, :length] & is_present

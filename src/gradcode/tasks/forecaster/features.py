@@ -80,6 +80,20 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
         return self.covariate_join.past_indices if self.covariate_join else ()
 
     @property
+    def period(self) -> int:
+        """The season, or the week if the time steps are shorter than a day."""
+        week_length = self.frequency.week_length
+        has_week = self.frequency.step < DAY and self.season_length < week_length
+        return (
+            week_length if has_week and week_length <= self.context_length else self.season_length
+        )
+
+    @property
+    def has_short_period(self) -> bool:
+        """Whether the period is a week or less, so that the level changes little within it."""
+        return self.period <= self.frequency.week_length
+
+    @property
     def lookback_length(self) -> int:
         """The time steps that a forecast reads for a context of about one week, else 0."""
         length = choose_lookback_length(self.frequency, self.context_length)

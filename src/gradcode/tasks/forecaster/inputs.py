@@ -266,7 +266,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
         scale = SMALL_TABLE_MIN_RELATIVE_SCALE
         features = replace(features, has_seasonal_baseline=True, min_relative_scale=scale)
         features = replace(features, has_robust_baseline=rules.filters_outliers)
-    effects = fit_covariate_effects(dataset, features, size.target_count, revision)
+    effects = fit_covariate_effects(dataset, features, revision)
     features = replace(features, covariate_effects=effects)
     features = replace(features, masks_earlier_levels=rules.masks_earlier_levels)
     features = replace(features, selects_lasting_levels=rules.selects_lasting_levels)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from itertools import combinations
+from math import fsum
 
 import numpy as np
 from msgspec.structs import replace
@@ -43,7 +44,8 @@ def _create_interaction(
     indices, fractions = term.locate_inputs(windows)
     cells = (indices + (fractions > 0.5))[:, -horizon:][has_target]
     times = (windows.origins[:, None] + np.arange(horizon))[has_target]
-    counts = np.bincount(np.unique([cells, times], axis=1)[0], minlength=len(term.values))
+    pairs = np.unique(times * len(term.values) + cells)
+    counts = np.bincount(pairs % len(term.values), minlength=len(term.values))
     starts = [0]
     for stop in range(1, level_count + 1):
         if counts.reshape(-1, count)[starts[-1] : stop].sum(axis=0).min() >= MIN_TIME_COUNT:
@@ -71,12 +73,12 @@ def iterate_interactions(
     moderators += [_create_phase_moderator(season_length)] * (season_length > 1)
     levels = [m.compute_levels(windows)[:, -residuals.shape[1] :][has_target] for m in moderators]
     values = residuals[has_target]
-    limit = MAX_RESIDUAL * np.abs(values).sum() / max(len(values), 1)
+    limit = MAX_RESIDUAL * fsum(np.abs(values)) / max(len(values), 1)
     values = values.clip(-limit, limit)
 
     def compute_explained_squares(cells: np.ndarray) -> float:
         sums = np.bincount(cells, values)
-        return float((sums * sums / np.bincount(cells).clip(min=1)).sum())
+        return fsum(sums * sums / np.bincount(cells).clip(min=1))
 
     main_squares = [compute_explained_squares(cells) for cells in levels]
 

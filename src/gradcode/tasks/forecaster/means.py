@@ -12,7 +12,6 @@ from statistics import NormalDist
 import numpy as np
 from msgspec.structs import replace
 
-from gradcode.calendars.frequency import DAY
 from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
@@ -40,14 +39,6 @@ def compute_integral_weights(levels: tuple[float, ...]) -> np.ndarray:
 
 def _divide_or_zero(numerators: np.ndarray, denominators: np.ndarray) -> np.ndarray:
     return np.asarray(numerators / np.where(denominators > 0, denominators, np.inf))
-
-
-def _choose_period(features: FeatureSpec) -> int:
-    """Return the season, or the week if the time steps are shorter than a day."""
-    frequency = features.frequency
-    has_week = frequency.step < DAY and features.season_length < frequency.week_length
-    is_covered = frequency.week_length <= features.context_length
-    return frequency.week_length if has_week and is_covered else features.season_length
 
 
 def _split_seasons(history: FloatArray, period: int) -> FloatArray:
@@ -80,11 +71,7 @@ def _forecast_context_means(features: FeatureSpec, windows: Windows) -> np.ndarr
         features, covariate_effects=features.covariate_effects or features.mean_effects
     )
     filtered, values = filter_windows(features, windows)
-    history, effects, period = (
-        filtered.history,
-        features.covariate_effects,
-        _choose_period(features),
-    )
+    history, effects, period = filtered.history, features.covariate_effects, features.period
     seasons = _split_seasons(history, period)
     sums, counts = np.nan_to_num(seasons).sum(axis=1), (~np.isnan(seasons)).sum(axis=1)
     levels = _divide_or_zero(sums.sum(axis=1, keepdims=True), counts.sum(axis=1, keepdims=True))
@@ -104,9 +91,9 @@ def estimate_means(
 ) -> FloatArray:
     """Return [sample, horizon], given the quantiles as [sample, horizon, level]."""
     weights = compute_integral_weights(tuple(levels))
-    seasons = _split_seasons(windows.history, _choose_period(features))
+    seasons = _split_seasons(windows.history, features.period)
     lookback = windows.history if windows.lookback is None else windows.lookback
-    zero_fractions = _compute_zero_fractions(_split_seasons(lookback, _choose_period(features)))
+    zero_fractions = _compute_zero_fractions(_split_seasons(lookback, features.period))
     # The volume of a sparse series lies above its quantiles, which are 0 up to their noise.
     is_sparse = (zero_fractions > 0.5) & (np.nansum(windows.history, axis=1, keepdims=True) > 0)
     quantiles = np.where(is_sparse[:, :, None], quantiles.clip(min=0), quantiles)

@@ -27,7 +27,6 @@ from gradcode.tasks.forecaster.effect_fit import fit_covariate_effects
 from gradcode.tasks.forecaster.features import FeatureSpec, restore_input_filters
 from gradcode.tasks.forecaster.inputs import choose_features, may_lack_covariates, refit_deviations
 from gradcode.tasks.forecaster.outliers import fit_outlier_ratio
-from gradcode.tasks.forecaster.regularization import estimate_table_size
 
 try:
     import safetensors.torch
@@ -300,9 +299,8 @@ def prepare_torch_inputs(
         if rules.filters_outliers:
             ratio = fit_outlier_ratio(dataset, features.context_length)
             features = replace(features, min_outlier_ratio=ratio)
-        if rules.refines_covariate_effects and features.future_covariates:
-            target_count = estimate_table_size(dataset, features.season_length).target_count
-            effects = fit_covariate_effects(dataset, features, target_count, revision)
+        if rules.fits_mean_effects and features.future_covariates:
+            effects = fit_covariate_effects(dataset, features, revision)
             features = replace(features, mean_effects=effects)
         if rules.hides_sparse_covariates:
             features = replace(features, hides_sparse_covariates=may_lack_covariates(dataset))
