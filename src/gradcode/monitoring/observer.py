@@ -31,6 +31,7 @@ LOW_DISK_BYTES = 10**9
 # START_WAIT_SECONDS if the leader names something that it waits for.
 STALL_INTERVAL_COUNT, MIN_STALL_SECONDS, START_STALL_SECONDS = 5, 5.0, 60.0
 START_WAIT_SECONDS = 15.0
+SLOWER_FACTOR = 1.5  # A slow worker is stored again once its shards take this many times as long.
 RECENT_SAMPLE_COUNT = 10
 PROFILE_FLUSH_SECONDS = 10.0
 
@@ -72,7 +73,10 @@ class JobObserver:
         if self.is_running and not was_running:
             self._started_at = self._progress_at = now
             self._hangs = HangDetector()
+        is_first = self._version is None
         self._observe_progress(status, now)
+        if is_first and self.is_running and all(event.kind != "resume" for event in events):
+            events = [*self._list_outage_events(now), *events]
         status = self._refine_nodes(status, now)
         # A node that leaves after the end of the job is not part of the job's timeline.
         is_current = self.is_running or was_running or is_ending
@@ -172,6 +176,20 @@ class JobObserver:
             if event.kind == "stall" and event.version == self._version and event.time >= start:
                 self._stall = False, event.message
 
+    def _list_outage_events(self, now: float) -> list[Event]:
+        """Return a stall if one has preceded this term. Nothing is recorded without a leader."""
+        profile, seconds = self._timeline.profile, self._inherited_seconds
+        if self._stall or self._version is None or not (self._saved_at and profile.step_count):
+            return []
+        step_seconds = profile.total_seconds / profile.step_count
+        if seconds <= max(STALL_INTERVAL_COUNT * step_seconds, MIN_STALL_SECONDS):
+            return []
+        cause = "the last one had failed or lost both followers"
+        message = f"no leader for up to {format_duration(seconds)}, since {cause}"
+        self._stall = False, message
+        # A client's record of the same outage is later, and replaces this one with the names.
+        return [Event(now - seconds, "stall", self._version, message)]
+
     def _observe_progress(self, status: ClusterStatus, now: float) -> None:
         seconds, is_first = now - self._progress_at, self._version is None
         if status.saved_version != self._version or not self.is_running:
@@ -226,9 +244,11 @@ class JobObserver:
         changed_nodes = []
         for name, node in nodes.items():
             known = known_nodes.get(name)
+            known_seconds = known.shard_seconds if known else None
+            is_slower = (node.shard_seconds or 0) > SLOWER_FACTOR * (known_seconds or 0)
             # An idle leader calls every connected node active, so the job's last states stay.
             if known and (
-                (known.state, known.group) == (node.state, node.group)
+                ((known.state, known.group) == (node.state, node.group) and not is_slower)
                 or not (self.is_running or node.state in (*ABSENT_STATES, "hung"))
             ):
                 continue
@@ -271,7 +291,7 @@ def describe_coordinator_fault(coordinator: CoordinatorStatus) -> str:
 def _remove_measurements(node: NodeStatus, is_lagging: bool) -> NodeStatus:
     """Durations change with every step, and a node joins and syncs again after each failover."""
     if node.state in ABSENT_STATES or node.state in DEGRADED_STATES or is_lagging:
-        return replace(node, shard_seconds=None)
+        return node if node.state == "slow" else replace(node, shard_seconds=None)
     return NodeStatus(node.name, node.role, node.site, "active", node.group)
 
 

@@ -9,6 +9,8 @@ from gradcode.schema.records import ControlState
 from gradcode.schema.status import NodeStatus
 
 JOIN_WAIT_PREFIX = "waiting for workers"
+# Every step lacks something until it ends, so the activity names that only after this long.
+OVERDUE_STEP_COUNT, MIN_OVERDUE_SECONDS = 3, 1.0
 
 
 def get_steps_per_hour(pipeline: Pipeline) -> float | None:
@@ -55,6 +57,10 @@ def describe_activity(pipeline: Pipeline, fleet: Fleet) -> tuple[str, bool]:
         return f"computing version {version}", False
     if (step := pipeline.steps[0]).candidate:
         return f"{'saving' if step.is_final else 'verifying'} version {version}", False
+    attempt = step.attempt
+    timeout = max(OVERDUE_STEP_COUNT * attempt.timings.step_seconds, MIN_OVERDUE_SECONDS)
+    if step.routes.is_reported or attempt.environment.get_time() < attempt.started_at + timeout:
+        return f"computing version {version}", False
     return f"computing version {version}: {step.describe_wait()}", False
 
 
