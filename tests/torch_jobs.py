@@ -50,6 +50,7 @@ def prepare_job(
     model = {"factory": f"{file}:{function}", "arguments": arguments or {}, "files": files}
     model["warm_start"] = warm_start and str(warm_start)
     model["loss_reduction"] = sections.pop("loss_reduction", None)
+    model["ignored_hooks"] = sections.pop("ignored_hooks", ())
     document = {"model": model, "training": {"batch_size": 65}, "coding": {"shards_per_group": 2}}
     config = msgspec.convert(document | sections, JobConfig)
     return create_job_spec("job", config, prepare_inputs(config, Path(directory)), 16)

@@ -1,8 +1,11 @@
-"""A parameter's hook gets the gradient of its shard's own loss, as in DistributedDataParallel."""
+"""A backward hook gets the gradient of its shard's own loss, as in DistributedDataParallel."""
 
 import pytest
+from msgspec.structs import replace
 from pytorch.test_user_code import write_files
 from torch_jobs import compute_batch_gradient, load_task, prepare_job
+
+from gradcode.errors import InputError
 
 SOURCE = """
 import torch
@@ -36,7 +39,6 @@ def create_model():
         model.layer.register_full_backward_hook(lambda _, x, y: (clip_gradient(x[0]),))
     return Training(model, None, [(torch.tensor(20.0 * (i % PERIOD == 0)),) for i in range(300)])
 """
-OPEN_CASE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook gets a weight")
 
 
 def compute_bias_gradient(directory, hook, limit, period=1, version=1, **options):
@@ -46,13 +48,7 @@ def compute_bias_gradient(directory, hook, limit, period=1, version=1, **options
     return compute_batch_gradient(spec, load_task(spec), version=version)[1][0]
 
 
-@pytest.mark.parametrize(
-    "hook",
-    [
-        *("parameter", "accumulation"),
-        *(pytest.param(name, marks=OPEN_CASE) for name in ("module", "activation")),
-    ],
-)
+@pytest.mark.parametrize("hook", ["parameter", "accumulation", "module", "activation"])
 def test_clip_has_its_own_limit(tmp_path, hook):
     gradient = compute_bias_gradient(tmp_path, hook, 0.5, loss_reduction="shard_mean")
     assert gradient == pytest.approx(0.5)
@@ -70,7 +66,7 @@ import torch
 from torch import nn
 
 def clip_gradient(gradient):
-    return gradient.clamp(-0.1, 0.1)  # A batch of 64 samples has gradients of 1 / 64.
+    return gradient.clamp(-LIMIT, LIMIT)  # A shard of 32 samples has gradients of 1 / 32.
 
 class Model(nn.Module):
     def __init__(self, hook):
@@ -93,10 +89,21 @@ def create_model(hook):
 
 
 @pytest.mark.parametrize("hook", ["module", "activation"])
-def test_activation_of_a_sample_has_the_gradient_of_the_whole_batch(tmp_path, hook):
-    write_files(tmp_path, {"model.py": SAMPLE_SOURCE})
-    spec = prepare_job(tmp_path, "create_model", {"hook": hook}, file=tmp_path / "model.py")
-    assert compute_batch_gradient(spec, load_task(spec), version=1)[1][0] == pytest.approx(1)
+@pytest.mark.parametrize(("limit", "expected"), [(0.1, 1), (0.02, 0.02 * (33**2 + 32**2) / 65)])
+def test_activation_of_a_sample_has_the_gradient_of_its_shard(tmp_path, hook, limit, expected):
+    write_files(tmp_path, {"model.py": f"LIMIT = {limit}\n{SAMPLE_SOURCE}"})
+    arguments = tmp_path, "create_model", {"hook": hook}
+    with pytest.raises(InputError, match="count_targets"):  # The clip depends on the sample count.
+        prepare_job(*arguments, file=tmp_path / "model.py")
+    spec = prepare_job(*arguments, file=tmp_path / "model.py", loss_reduction="shard_mean")
+    assert compute_batch_gradient(spec, load_task(spec))[1][0] == pytest.approx(expected)
+
+
+def test_job_of_revision_6_keeps_the_scaled_gradient_of_an_activation(tmp_path):
+    write_files(tmp_path, {"model.py": f"HOOK, LIMIT, PERIOD = 'activation', 0.5, 1\n{SOURCE}"})
+    options = {"file": tmp_path / "model.py", "loss_reduction": "shard_mean"}
+    spec = replace(prepare_job(tmp_path, "create_model", **options), revision=6)
+    assert compute_batch_gradient(spec, load_task(spec))[1][0] == pytest.approx(1)
 
 
 SPARSE_SOURCE = """

@@ -81,6 +81,7 @@ def test_module_with_a_loader_has_no_validation(tmp_path):
         ("manual", "automatic_optimization = False"),
         ("clipping", "configure_gradient_clipping .* training.max_gradient_norm"),
         ("two_optimizers", "returns 2 optimizers"),
+        ("hook", r"call AveragingClassifier.on_train_batch_end; .* model.ignored_hooks"),
         ("list", "WriteOnlyList"),
         ("metric", "different gradients"),
         ("max_steps", "only in configure_optimizers"),
@@ -95,11 +96,6 @@ def test_late_read_of_a_logging_list_stops_the_job(tmp_path):
     task = load_task(prepare_classifier(tmp_path, "late_list"))
     with pytest.raises(TypeError, match="WriteOnlyList"):
         compute_gradient(task, task.create_weights(), version=4)
-
-
-def test_hook_that_is_not_called_is_named(tmp_path, caplog):
-    prepare_classifier(tmp_path, "hook")
-    assert "AveragingClassifier.on_train_batch_end is not called" in caplog.text
 
 
 def test_module_on_windows_is_validated_and_predicts(tmp_path):

@@ -1,8 +1,10 @@
-"""Each hook of Lightning is run, refused, or named in a warning."""
+"""Each hook of Lightning is run, refused unless the job lists it, or unused by Trainer.fit."""
 
 import re
 import runpy
 import textwrap
+import tomllib
+from functools import wraps
 from importlib.util import find_spec
 from itertools import product
 from pathlib import Path
@@ -11,7 +13,14 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from torch_jobs import compute_batch_gradient, load_task, prepare_job, train_job, write_history
+from torch_jobs import (
+    compute_batch_gradient,
+    draw_indices,
+    load_task,
+    prepare_job,
+    train_job,
+    write_history,
+)
 
 from gradcode.errors import InputError
 from gradcode.schema.job_rules import JOB_REVISION
@@ -27,62 +36,21 @@ from gradcode.torch import read_state_dict
 
 pytestmark = pytest.mark.skipif(not find_spec("lightning"), reason="needs lightning")
 SOURCE = """
-import argparse, configparser, itertools, pathlib, time
-import lightning, numpy as np, torch, torchmetrics
-from lightning.pytorch import callbacks
-from lightning.pytorch.utilities import grad_norm
-from torch.nn.utils import prune
+import lightning, numpy as np, torch
 from torch.utils.data import DataLoader
 from gradcode.torch import Training, mask_loss
 
-SAMPLES, SETTINGS = [torch.ones(1)] * 64, {{}}
-
-def clamp_weights(module):
-    for parameter in module.parameters():
-        parameter.data.clamp_(min=0)
-
-def list_trainable(module):
-    return [item for item in module.parameters() if item.requires_grad]
-
-def collect_weights(module):
-    weights = []
-    weights.append(module.layer.weight)
-    return weights
-
-def create_figure(values):
-    import matplotlib.pyplot as plt
-    return plt.hist(values)
-
-def fill_array(values):
-    np.copyto(values, 0)
-
-def record_output(outputs):
-    outputs.append(1)
-
-def read_weight(module):
-    return module.weight
-
-class Freezer(lightning.Callback):
-    def on_train_epoch_start(self, trainer, module):
-        module.layer.requires_grad_(trainer.current_epoch > 3)
+SAMPLES = [torch.ones(1)] * 64
 
 class Base(lightning.LightningModule):
     def __init__(self):
         super().__init__()
         self.bias, self.layer = torch.nn.Parameter(torch.zeros(())), torch.nn.Linear(14, 14)
-        self.weight, self.outputs, self.history = 1.0, [], {{"loss": []}}
-        self.metric = torchmetrics.MeanMetric()
-        self.output_directory, self.report = pathlib.Path("plots"), configparser.Interpolation()
-        self.pruner, self.losses = argparse.Namespace(tensors=[self.bias]), []
-        self.loss_weights = self.layer.loss_weights = {{"level": 1}}
-        self.register_buffer("average", torch.zeros(()))
 
     def get_weight(self):
-        return read_weight(self)
+        return 1.0
 
     def training_step(self, batch):
-        self.outputs.append(1)
-        record_output(self.losses)
         return -(self.get_weight() * self.bias * batch).mean()
 
     def configure_optimizers(self):
@@ -111,21 +79,23 @@ def create_source(module="pass", data="", result="module, Data()", parameters=""
     return SOURCE.format(module=module, data=data, result=result, parameters=parameters)
 
 
-def check_hooks(**parts):
+def check_hooks(ignored_hooks=(), **parts):
     factory = Factory("model.py", "create_model", create_source(**parts).encode(), {})
     policy = OperatorPolicy()
     training = call_factory(factory.load_function(policy), {}, None, 0, policy, 10)
-    check_lightning_hooks(training)
+    check_lightning_hooks(training, ignored_hooks, has_warm_start=False)
     return training
 
 
-def prepare_module(directory, history=None, **parts):
+def prepare_module(directory, history=None, ignored_hooks=(), **parts):
     (file := directory / "model.py").write_text(create_source(**parts))
     sections = {
         "training": {"batch_size": 64, "steps": 10},
         **({"data": history} if history else {}),
     }
-    return prepare_job(directory, "create_model", file=file, **sections)
+    return prepare_job(
+        directory, "create_model", file=file, ignored_hooks=ignored_hooks, **sections
+    )
 
 
 def list_hooks():
@@ -169,241 +139,103 @@ def test_each_hook_is_run_refused_or_named(caplog):
     assert ignored == []
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_each_hook_that_a_trainer_calls_in_fit_is_run_or_refused():
+    import lightning
+
+    def record_calls(owner):
+        for name in {name for _, name in list_hooks() if hasattr(owner, name)}:
+            method = getattr(owner, name)
+            recorder = wraps(method)(lambda *x, f=method, n=name, **y: names.add(n) or f(*x, **y))
+            setattr(owner, name, recorder)
+        return owner
+
+    exec(create_source("def validation_step(self, batch): pass"), namespace := {})
+    names, (module, data) = set(), namespace["create_model"]()
+    lightning.Trainer(max_epochs=1, barebones=True).fit(record_calls(module), record_calls(data))
+    assert {"on_train_batch_end", "on_validation_end", "teardown"} <= names
+    for name in names - {"train_dataloader", "val_dataloader"}:
+        with pytest.raises((InputError, KeyError), match=name):
+            loss = check_hooks(module=f"def {name}(*_, **__): raise KeyError('{name}')").loss
+            loss.train()(torch.ones(1))
+            loss.eval()(torch.ones(1))
+
+
 @pytest.mark.parametrize(
     ("hook", "statement"),
     [
         ("on_train_batch_end", "self.bias.data.clamp_(min=0)"),
-        ("on_train_batch_end", "clamp_weights(self)"),
-        ("on_train_batch_end", "self.average.lerp_(self.bias, 0.1)"),
-        ("on_train_batch_end", "self.average = self.bias.detach()"),
-        ("on_train_batch_end", "for a, b in zip(self.buffers(), self.parameters()): a += b"),
-        ("on_train_batch_end", "self.lr_schedulers().step()"),
-        ("on_train_batch_end", "self.trainer.should_stop = True"),
-        ("on_train_batch_end", "for item in itertools.chain(self.parameters()): item.clamp_(0)"),
-        ("on_train_batch_end", "for item in list_trainable(self): item.requires_grad = False"),
-        ("on_train_batch_end", "items = list(self.parameters()); items[0] += 1"),
-        ("on_train_batch_end", "first, *_ = list(self.parameters()); first += 1"),
-        ("on_train_batch_end", "self.loss_weights['level'] = 2"),
-        ("on_train_batch_end", "for item in collect_weights(self): item.data.zero_()"),
-        ("on_train_batch_end", "self.pruner.step()"),
-        ("on_validation_model_train", "self.layer.eval()"),
-        ("on_train_batch_start", "return -1"),
-        ("on_train_batch_start", "arguments[0][0] = 2"),
-        ("on_train_epoch_start", "if self.current_epoch == 900: self.layer.requires_grad_()"),
-        ("on_train_epoch_start", "for item in self.parameters(): item.requires_grad = True"),
-        ("on_train_epoch_start", "self.layer.eval()"),
-        ("on_train_epoch_start", "self.unfreeze()"),
-        ("on_train_epoch_start", "setattr(self, 'weight', 2)"),
-        ("on_train_epoch_end", "self.weight *= 0.9"),
-        ("on_train_epoch_end", "SETTINGS['weight'] = 2"),
-        ("on_train_epoch_end", "SETTINGS.update(weight=2)"),
-        ("on_train_epoch_end", "prune.l1_unstructured(self.layer, 'weight', 0.1)"),
-        ("on_train_epoch_end", "group = self.optimizers().param_groups[0]; group['lr'] /= 2"),
-        ("on_train_epoch_end", "callbacks.BaseFinetuning.freeze(self.layer)"),
-        ("on_after_backward", "self.bias.grad = None"),
-        ("on_after_backward", "(2 * self.bias.square()).backward()"),
-        ("on_before_optimizer_step", "torch.autograd.backward(self.bias.square() / 2)"),
-        ("on_train_epoch_end", "import scipy; x = dict(overwrite_a=1); scipy.f(self.bias, **x).T"),
-        ("on_before_optimizer_step", "torch.nn.utils.clip_grad_norm_(self.parameters(), 1)"),
-        ("on_before_optimizer_step", "self.clip_gradients(arguments[0], 1)"),
-        ("on_validation_start", "self.load_state_dict(self.averages)"),
-        ("on_train_end", "self.layer.apply(torch.nn.utils.remove_weight_norm)"),
-        ("configure_callbacks", "return callbacks.StochasticWeightAveraging(0.1)"),
-        ("configure_callbacks", "return [callbacks.GradientAccumulationScheduler({0: 4})]"),
-        ("configure_callbacks", "return [callbacks.BackboneFinetuning()]"),
-        ("configure_callbacks", "return [callbacks.ModelSummary(), Freezer()]"),
+        ("on_train_epoch_start", "self.eval(); print(self.bias); self.train()"),
+        ("on_train_end", "self.norm(torch.randn(64, 1))"),
+        ("on_validation_epoch_end", "self.log('bias', self.bias)"),
+        ("configure_callbacks", "return lightning.callbacks.StochasticWeightAveraging(0.1)"),
     ],
 )
-def test_uncalled_hook_that_changes_the_training_is_refused(hook, statement):
-    with pytest.raises(InputError, match="may change the training with"):
-        check_hooks(module=f"def {hook}(self, *arguments):\n    {statement}")
-
-
-MODE_HOOK = "def {0}(self):\n    {1}.eval()\n    print(self.bias)\n    {1}.train()"
-
-
-def test_hook_that_ends_the_evaluation_mode_of_the_factory_is_refused():
-    module = MODE_HOOK.format("on_train_epoch_start", "self")
-    with pytest.raises(InputError, match="may change the training with"):
-        check_hooks(module=module, result="module.eval(), Data()")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the root is checked")
-def test_hook_that_ends_the_evaluation_mode_of_a_submodule_is_refused():
-    module = MODE_HOOK.format("on_train_epoch_start", "self")
-    with pytest.raises(InputError, match="may change the training with"):
-        check_hooks(module=module, result="(module.layer.eval() and module), Data()")
-
-
-@pytest.mark.parametrize(
-    ("hook", "receiver"), [("on_train_epoch_end", "self.layer"), ("on_validation_end", "self")]
-)
-def test_hook_may_restore_the_modes_within_a_module_in_evaluation_mode(hook, receiver):
-    result = "(module.eval().layer.train() and module), Data()"
-    check_hooks(module=MODE_HOOK.format(hook, receiver), result=result)
-
-
-def test_copy_option_of_a_table_does_not_apply_to_an_estimator():
-    module = """
-        def on_train_epoch_end(self):
-            import pandas, sklearn.decomposition
-            points = sklearn.decomposition.PCA(2).fit_transform(self.layer.weight.detach().numpy())
-            print(pandas.DataFrame(points, copy=False))
-    """
-    check_hooks(module=module)
-
-
-def test_backward_pass_is_accepted_where_the_trainer_discards_its_gradient():
-    check_hooks(module="def on_train_epoch_end(self):\n    (2 * self.bias).backward()")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any forward pass is allowed")
-def test_hook_that_estimates_running_statistics_is_refused():
-    module = """
-        def setup(self, stage):
-            self.norm = torch.nn.BatchNorm1d(1)
-        def on_train_end(self):
-            self.norm(torch.randn(64, 1))
-    """
-    with pytest.raises(InputError, match="may change the training with"):
+def test_uncalled_hook_is_refused_unless_the_job_lists_it(caplog, hook, statement):
+    module = f"def {hook}(self, *_):\n    {statement}"
+    with pytest.raises(InputError, match=rf'Module\.{hook};.*ignored_hooks = \["{hook}"\]$'):
         check_hooks(module=module)
+    check_hooks([hook], module=module)
+    assert "is not called" not in caplog.text
 
 
-def prepare_warm_start(directory, statement, penalty):
-    module = f"""
-        def on_train_start(self):
-            {statement}
-        def training_step(self, batch):
-            return (self.bias * batch).mean() + {penalty}
-    """
+def test_refusal_names_all_hooks_and_the_complete_list(tmp_path):
+    parts = {
+        "module": "def on_train_end(self): 1 / 0\ndef on_fit_end(self): 1 / 0",
+        "data": "def teardown(self, stage): 1 / 0",
+    }
+    hooks = ["on_train_end", "on_fit_end", "teardown"]
+    with pytest.raises(InputError, match=r"call Module\.on_fit_end, Data\.teardown;") as info:
+        prepare_module(tmp_path, ignored_hooks=hooks[:1], **parts)
+    assert tomllib.loads(str(info.value).partition("then set ")[2]) == {
+        "model": {"ignored_hooks": hooks}
+    }
+    weights = train_job(prepare_module(tmp_path, ignored_hooks=hooks, **parts), tmp_path / "m")[1]
+    assert weights[0] == pytest.approx(1, rel=0.03, abs=0)
+
+
+def test_hook_that_a_trainer_does_not_call_in_fit_gets_a_warning(caplog):
+    check_hooks(module="def test_step(self): pass\ndef on_test_end(self): pass")
+    assert "Module.test_step is not called" in caplog.text
+
+
+@pytest.mark.parametrize("name", ["on_epoch_end", "setup", "training_step", "validation_step"])
+def test_list_may_have_only_uncalled_hooks(name):
+    with pytest.raises(InputError, match=f"model.ignored_hooks has '{name}'"):
+        check_hooks([name])
+
+
+def test_list_needs_a_training_step():
+    with pytest.raises(InputError, match="calls no training_step"):
+        check_hooks(["on_fit_end"], result="module.layer, torch.nn.MSELoss(), SAMPLES")
+
+
+def prepare_warm_start(directory, module, ignored_hooks=()):
     task = load_task(prepare_module(directory, module=module))
     task.export(task.create_weights() + 2, directory / "export")
-    file, warm_start = directory / "model.py", directory / "export"
-    return prepare_job(directory, "create_model", warm_start=warm_start, file=file)
+    options = {"file": directory / "model.py", "ignored_hooks": ignored_hooks}
+    return prepare_job(directory, "create_model", warm_start=directory / "export", **options)
 
 
-def test_warm_start_is_refused_if_the_loss_reads_a_copy_of_the_earlier_weights(tmp_path):
-    with pytest.raises(InputError, match=r"on_train_start.*load the weights in the factory"):
-        prepare_warm_start(
-            tmp_path, "self.anchor = self.bias.detach().clone()", "(self.bias - self.anchor) ** 2"
-        )
+@pytest.mark.parametrize("hook", ["on_fit_start", "on_train_start"])
+def test_warm_start_is_refused_if_a_starting_hook_may_copy_the_weights(tmp_path, hook):
+    module = f"def {hook}(self): self.anchor = getattr(self, 'anchor', self.bias.detach().clone())"
+    with pytest.raises(InputError, match=rf'weights in the factory.*ignored_hooks = \["{hook}"'):
+        prepare_warm_start(tmp_path, module)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check is a second call")
-def test_warm_start_is_refused_if_only_the_first_call_of_a_hook_copies_the_weights(tmp_path):
-    statement = "self.anchor = getattr(self, 'anchor', self.bias.detach().clone())"
-    with pytest.raises(InputError, match="load the weights in the factory"):
-        prepare_warm_start(tmp_path, statement, "(self.bias - self.anchor) ** 2")
-
-
-@pytest.mark.parametrize(
-    ("statement", "penalty"),
-    [
-        ("self.anchor = self.bias.detach().clone()", "0"),  # Only a report reads it.
-        ("self.anchor = self.bias.detach()", "self.bias * self.anchor"),
-        ("self.average.add_(torch.rand(()))", "self.bias * self.average"),
-        ("self.weight *= 2 + torch.rand(()).item()", "self.bias * self.weight"),
-        ("torch.nn.init.normal_(self.bias)", "self.bias ** 2"),
-        ("prune.identity(self.layer, 'weight')", "0"),
-        ("assert self.weight == 1; self.weight = 2", "0"),
-    ],
-)
-def test_warm_start_accepts_other_starting_hooks(tmp_path, statement, penalty):
-    assert load_task(prepare_warm_start(tmp_path, statement, penalty)).create_weights()[0] != 0
-
-
-@pytest.mark.parametrize(
-    "body",
-    [
-        "self.log('loss', torch.tensor(self.outputs).mean().item()); self.outputs.clear()",
-        "self.outputs = []; self.history['loss'].append(self.trainer.callback_metrics['loss'])",
-        "self.log_dict(self.metric.compute()); self.metric.update(1); self.metric.reset()",
-        "self.started_at = time.time(); self.best = min(self.best, self.metric.compute())",
-        "self.log_dict(grad_norm(self.layer, 2)); print(f'{self.current_epoch}')",
-        "for x, y in self.named_parameters(): self.logger.experiment.add_histogram(x, y.grad)",
-        "total = 0\nfor item in self.parameters(): total += item.grad.norm().item() ** 2",
-        "values = {'bias': self.bias}; values['lr'] = self.optimizers().param_groups[0]['lr']",
-        "self.eval(); image = self(torch.ones(1)); image.clamp_(0, 1); self.train()",
-        "import matplotlib.pyplot as plt\nfigure, axes = plt.subplots(); axes.hist(self.outputs)",
-        "super().on_train_epoch_end(); torch.save(self.state_dict(), 'weights.pt')",
-        "self.print(self.get_weight(), self.lr_schedulers().get_last_lr())",
-        "self.output_directory.mkdir(exist_ok=True); self.report.before_get(self.outputs)",
-        "row = dict(self.trainer.callback_metrics); row['epoch'] = self.current_epoch",
-        "figure, axes = self.metric.plot(); axes.set_title('loss'); figure.savefig('loss.png')",
-        "epoch = self.current_epoch; epoch += 1; count = len(self.outputs); count += 1",
-        "self.trainer.strategy.barrier()",
-        "self.losses.clear(); self.losses = []",
-        "figure = create_figure(self.outputs); figure.suptitle('loss')",
-        "values = self.layer.weight.detach().numpy(); np.save('w', values); create_figure(values)",
-        "self.log('rank', np.linalg.matrix_rank(self.layer.weight.data.numpy()))",
-        "import matplotlib.pyplot as plt\n_, axes = plt.subplots(); axes.imshow(self.layer.weight)",
-        "import lane_scores\nlane_scores.report(self.outputs, self.bias.clone(), float(self.bias))",
-        "norms = []\nfor x in self.parameters(): norms.append(torch.norm(x.grad)); norms.sort()",
-        "from sklearn.decomposition import PCA\npca = PCA(); pca.fit(self.layer.weight.data)",
-        "from sklearn.decomposition import PCA\nx = PCA(); x.fit_transform(self.layer.weight.data)",
-        "from scipy.io import wavfile\nwavfile.write('bias.wav', 8000, self.bias.data.numpy())",
-        "from scipy import stats\nself.log('kurtosis', stats.kurtosis(self.bias.data.numpy()))",
-        "from scipy import stats\nnp.array(self.outputs, copy=False); stats.skew(self.bias).item()",
-        "values = np.asarray(self.outputs); values -= 1; np.random.shuffle(values)",
-    ],
-)
-def test_uncalled_hook_that_only_reports_gets_a_warning(caplog, body):
-    callbacks = "callbacks.LearningRateMonitor(), callbacks.ModelCheckpoint(), callbacks.Timer()"
-    check_hooks(
-        module=f"def on_train_epoch_end(self):\n{textwrap.indent(body, '    ')}\n"
-        f"def configure_callbacks(self):\n    return [{callbacks}, callbacks.EarlyStopping('a')]"
-    )
-    assert "Module.on_train_epoch_end is not called" in caplog.text
-
-
-def test_evaluation_mode_in_a_validation_hook_gets_a_warning(caplog):
-    check_hooks(module="def on_validation_epoch_start(self): self.layer.eval()")
-    assert "Module.on_validation_epoch_start is not called" in caplog.text
-
-
-def test_functions_of_an_installed_module_are_followed(tmp_path):
-    module = """
-        def on_train_batch_end(self, *_): self._report()
-        def _report(self): self.log("bias", self.bias)
-        def on_train_epoch_end(self): clamp_weights([self][0])
-    """
-    (file := tmp_path / "lane_model.py").write_text(create_source(module))
-    function = runpy.run_path(str(file), run_name="lane_model")["create_model"]
-    with pytest.raises(InputError, match=r"on_train_epoch_end .*clamp_"):
-        check_lightning_hooks(call_factory(function, {}, None, 0, OperatorPolicy(), 10))
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "np.copyto(self.bias.detach().numpy(), 0)",
-        "values = self.layer.weight.data.numpy(); np.fill_diagonal(values, 0)",
-        "[np.clip(x.data.numpy(), 0, 1, x.data.numpy()) for x in self.parameters()]",
-        "generator = np.random.default_rng(); generator.shuffle(self.layer.bias.data.numpy())",
-        "self.layer.bias.detach().numpy().sort()",
-        "np.asarray(self.layer.bias.detach())[0] = 0",
-        "torch.diagonal(self.layer.weight.data).zero_()",
-        "import operator; result = operator.imul(self.bias.data, 0.5)",
-        "from lane_pruning import prune_rows; self.log('zeros', prune_rows(self.layer.weight))",
-        "import lane_pruning; pruner = lane_pruning.Pruner(); pruner.prune(self.state_dict())",
-        "fill_array(self.bias.detach().numpy())",
-        "from sklearn.preprocessing import scale; x = scale(self.bias.data.numpy(), copy=False)",
-        "from sklearn import preprocessing; scaler = preprocessing.Normalizer(copy=False); "
-        "scaler.fit_transform(self.layer.weight.data.numpy())",
-        "from scipy import ndimage; x = self.bias.data.numpy(); ndimage.shift(x, 1, x)",
-        "from scipy import ndimage; x = self.bias.data.numpy(); y = ndimage.shift(x, 1, output=x)",
-    ],
-)
-def test_hook_that_changes_a_weight_in_another_library_is_refused(statement):
-    with pytest.raises(InputError, match="may change the training with"):
-        check_hooks(module=f"def on_train_epoch_end(self): {statement}")
+def test_listed_starting_hook_runs_before_the_warm_start(tmp_path):
+    module = "def on_train_start(self): self.get_weight = lambda: 3"
+    spec = prepare_warm_start(tmp_path, module, ["on_train_start"])
+    assert load_task(spec).create_weights()[0] == 2
+    assert compute_bias_gradient(spec)[0] == pytest.approx(-3)
 
 
 def test_hooks_are_checked_with_the_optimizer_of_the_factory(tmp_path):
-    with pytest.raises(InputError, match=r"on_train_batch_end .*`parameter.data.clamp_\(min=0\)`"):
+    with pytest.raises(InputError, match=r"does not call Module\.on_train_batch_end"):
         prepare_module(
             tmp_path,
-            module="def on_train_batch_end(self, *_): clamp_weights(self)",
+            module="def on_train_batch_end(self, *_): self.bias.data.clamp_(min=0)",
             result="Training(module, module.training_step, Data(), "
             "optimizer=module.configure_optimizers())",
         )
@@ -418,11 +250,23 @@ def test_plateau_on_a_value_of_an_uncalled_hook_is_refused():
             scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(super().configure_optimizers())
             return dict(optimizer=scheduler.optimizer, lr_scheduler=scheduler, monitor="val_loss")
     """
-    with pytest.raises(InputError, match="log that value only in validation_step"):
+    with pytest.raises(InputError, match="gets val_loss only from validation_step"):
         check_hooks(module=module)
-    with pytest.raises(InputError, match="log that value only in validation_step"):
-        check_hooks(module=module.replace('log("val_loss",', 'log_dict({"val_loss": 1},'))
-    check_hooks(module=module.replace('"val_loss", self', '"best", self.scores["val_loss"], self'))
+
+
+def test_declared_count_gets_the_step_result_and_the_batch_after_the_hooks(tmp_path):
+    module = """
+        def on_after_batch_transfer(self, batch, _): return {"x": batch, "mask": batch > 40}
+        def training_step(self, batch):
+            values = np.ma.masked_array(batch["x"].numpy(), ~batch["mask"].numpy())
+            return {"loss": self.bias * float(values.mean()), "width": 2}
+    """
+    count = "lambda outputs, batch: outputs['width'] * batch['mask'].sum()"
+    samples = "list(torch.arange(64.0))"
+    result = f"Training(module, module.training_step, {samples}, count_targets={count})"
+    spec = prepare_module(tmp_path, module=module, result=result)
+    expected = np.mean([index for index in draw_indices(spec, 6, 64) if index > 40])
+    assert compute_bias_gradient(spec)[0] == pytest.approx(expected)
 
 
 @pytest.mark.parametrize("optimizer", ["self.optimizers()", "self.optimizer"])
@@ -585,13 +429,6 @@ def test_scheduler_reads_the_counters_of_a_trainer(tmp_path, factor, options):
     assert actual == pytest.approx(module.bias.item(), rel=0.03, abs=0)
 
 
-def test_uncalled_hook_that_changes_an_input_of_the_scheduler_is_refused():
-    module = SCHEDULED_MODULE.format(factor="self.rate_scale", options="")
-    module += "    rate_scale = 1\n    def on_train_epoch_end(self): self.rate_scale *= 0.5"
-    with pytest.raises(InputError, match=r"may change the training with `self\.rate_scale"):
-        check_hooks(module=module)
-
-
 def test_validation_loss_applies_the_batch_hooks_once():
     module = """
         def on_after_batch_transfer(self, batch, _): return batch.div_(10)
@@ -599,27 +436,6 @@ def test_validation_loss_applies_the_batch_hooks_once():
         def validation_step(self, batch): self.log("val_mae", 1.0)
     """
     assert check_hooks(module=module).loss.eval()(torch.tensor([100.0])) == 10
-
-
-@pytest.mark.parametrize(
-    ("statement", "expression"),
-    [
-        ("self.criterion = self.apply_factor", "self.criterion(batch)"),
-        ("self.criterion = lambda values: self.factor * values", "self.criterion(batch)"),
-        ("self.criterion = functools.partial(Module.apply_factor, self)", "self.criterion(batch)"),
-        ("self.layer.register_forward_hook(self.apply_factor)", "self.layer(batch)"),
-        ("pass", "getattr(self, 'factor', 1) * batch"),
-    ],
-)
-def test_uncalled_hook_that_changes_an_indirectly_read_attribute_is_refused(statement, expression):
-    module = f"""
-        def __init__(self): super().__init__(); import functools; {statement}
-        def apply_factor(self, *arguments): return self.factor * arguments[-1]
-        def training_step(self, batch): return {expression}.mean()
-        def on_train_epoch_end(self): self.factor = 2
-    """
-    with pytest.raises(InputError, match=r"may change the training with `self\.factor"):
-        check_hooks(module=module)
 
 
 FILTERING_MODULE = """

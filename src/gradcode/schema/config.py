@@ -35,6 +35,8 @@ class ModelConfig(Section, frozen=True):
     files: tuple[str, ...] = ()
     # None selects the whole batch's loss, and "shard_mean" the mean of the shards' own losses.
     loss_reduction: Literal["shard_mean"] | None = None
+    # The overridden hooks of a LightningModule that the weights do not depend on.
+    ignored_hooks: tuple[str, ...] = ()
     # Validate and export an exponential moving average of a PyTorch model's parameters. It is off
     # because it doubles the traffic of a step (journal/design/pytorch-optimizer.md).
     weight_average_decay: DecayFactor | None = None

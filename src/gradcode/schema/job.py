@@ -97,6 +97,7 @@ class JobInputs(Struct, frozen=True):
     ignores_warm_start: bool = False  # The weights of model.warm_start did not fit the job.
     changes_model_code: bool = False  # The export of model.warm_start has other code or arguments.
     has_gradient_metadata: bool = False  # The task is a schema.task.MetadataTask.
+    has_declared_count: bool = False  # The factory sets Training.count_targets.
     sample_activation_bytes: int = 0  # Of a PyTorch model; only for estimates.
 
     @property
@@ -170,7 +171,8 @@ class JobSpec(Struct, frozen=True):
     def is_checked_version(self, version: int) -> bool:
         """Return whether each shard of version is also compared with its halves."""
         model, step_count = self.config.model, self.config.training.steps
-        if not model.factory or model.loss_reduction or not self.rules.compares_shard_halves:
+        is_declared = model.loss_reduction or self.inputs.has_declared_count
+        if not model.factory or is_declared or not self.rules.compares_shard_halves:
             return False
         return version in (*CHECKED_VERSIONS, step_count) or version % CHECKED_VERSIONS[-1] == 0
 

@@ -76,6 +76,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     clips_constant_covariates: bool = True  # A later value of a column that was constant.
     keeps_frozen_modes: bool = True  # Also if the factory's whole model is in evaluation mode.
     scales_after_hooks: bool = True  # A parameter's hook gets the gradient of the shard's loss.
+    scales_flat_gradient: bool = True  # Otherwise the backward pass starts from a scaled loss.
     checks_library_models: bool = True  # Refuses an option of a library that changes the forecast.
 
     # Storage.
@@ -89,6 +90,7 @@ _RULES = {JOB_REVISION: JobRules()}
 _RULES[6] = replace(  # Release 0.4.1.
     _RULES[7],
     pools_series=False,
+    scales_flat_gradient=False,
 )
 _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],

@@ -245,6 +245,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     for key in (
         "files",
         "loss_reduction",
+        "ignored_hooks",
         "weight_average_decay",
         "omit_frozen_parameters",
         "requirements",

@@ -3,6 +3,7 @@
 import inspect
 from collections.abc import Callable, Iterator, Mapping
 from functools import cache
+from numbers import Real
 from types import NoneType
 from typing import Any
 
@@ -14,6 +15,7 @@ from torch.utils.data._utils.collate import collate, default_collate_fn_map
 
 from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
+from gradcode.schema.gradient_metadata import MIN_DIVISOR_MAGNITUDE
 from gradcode.schema.job import JobSpec
 from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
@@ -21,6 +23,7 @@ from gradcode.tasks.pytorch.read_timeout import read_samples
 
 VALIDATION_BATCH_SIZE = 256
 WHOLE_BATCH = slice(None)
+MAX_DECLARED_COUNT = 1e15  # Its product with a gradient must stay a finite float32.
 
 # Collates part of some samples, given the seed of the collate function.
 PartCollator = Callable[[slice, int], Any]
@@ -242,6 +245,25 @@ def compute_loss(training: Training, batch: Any) -> tuple[Any, torch.Tensor]:
     """Return the model's outputs and the mean loss."""
     outputs, targets = run_model(training, batch)
     return outputs, apply_loss(training, outputs, targets)
+
+
+def read_declared_count(training: Training, outputs: Any, batch: Any) -> float | None:
+    """Return the result of training.count_targets, or raise InputError if it is no count."""
+    if training.count_targets is None:
+        return None
+    with torch.no_grad():
+        count = training.count_targets(outputs, batch)
+    kind = type(count).__name__
+    if isinstance(count, torch.Tensor | np.ndarray):
+        kind = f"{kind} of {count.dtype} with shape {list(count.shape)}"
+        count = count.item() if set(count.shape) <= {1} else None
+    if isinstance(count, bool) or not isinstance(count, Real):
+        raise InputError(f"count_targets returned a {kind}, not one integer or float")
+    if not 0 <= (value := float(count)) <= MAX_DECLARED_COUNT:
+        raise InputError(
+            f"count_targets returned {value}, not a number from 0 to {MAX_DECLARED_COUNT:g}"
+        )
+    return value if value >= MIN_DIVISOR_MAGNITUDE else 0.0
 
 
 def apply_loss(training: Training, outputs: Any, targets: Any) -> torch.Tensor:

@@ -18,16 +18,17 @@ from gradcode.tasks.pytorch.numerics import PassContext
 COUNT_TOLERANCE = 1e-5  # Relative. Two float32 sums of the same class weights differ by less.
 MAX_EMPTY_COUNT = 1e-4  # The epsilon of mask.sum() + 1e-8 is no target.
 MAX_KEY_INDEX = 8  # Later terms with equal operators share a key, as in a loop over the samples.
-SHARD_MEAN_ADVICE = (
-    'or set model.loss_reduction = "shard_mean" to average the shards\' own losses, as '
-    "DistributedDataParallel does"
+DECLARATION_ADVICE = (
+    "declare the number that divides a batch's loss with Training.count_targets, or set "
+    'model.loss_reduction = "shard_mean"; a step then averages its shards\' own losses, weighted '
+    "by that number or by their samples (docs/pytorch.md)"
 )
 
 
 class ShardDivisor(NamedTuple):
     divisor: float  # This and min_divisor are those of GradientMetadata.
     min_divisor: float
-    gradient_weight: float  # Of the backward pass. It is not zero, since 0 / 0 would be NaN.
+    gradient_weight: float  # Only a declared count can be zero, which skips the backward pass.
     loss_weight: float
     has_penalty: bool = False  # Only set if the divisor is a count of the loss.
     unchecked_terms: Sequence[LossTerm] = ()  # Their keys are not in LossStructure.checked_keys.
@@ -94,7 +95,7 @@ def describe_several_divisors(terms: Sequence[LossTerm], sample_count: int) -> s
     return (
         f"the loss has several divisors ({', '.join(counts)} for {sample_count} samples), so its "
         "shards do not add up to the whole batch; divide each term by the same count or by the "
-        f"number of samples, {SHARD_MEAN_ADVICE}"
+        f"number of samples, or {DECLARATION_ADVICE}"
     )
 
 
@@ -142,8 +143,10 @@ def _is_proportional(term: LossTerm, sample_count: int, per_sample: Sequence[flo
     )
 
 
-def get_sample_divisor(loss: torch.Tensor, context: PassContext) -> ShardDivisor:
-    return _create_divisor(context.sample_count)
+def get_declared_divisor(loss: torch.Tensor, context: PassContext) -> ShardDivisor:
+    """Implements DivisorFunction with Training.count_targets, or else the sample count."""
+    count = context.declared_count
+    return _create_divisor(context.sample_count if count is None else count)
 
 
 def prepare_divisor(
@@ -151,7 +154,7 @@ def prepare_divisor(
 ) -> ShardDivisor:
     """Implements DivisorFunction. missing_count is that of compute_missing_count."""
     all_terms = [*map(identify_term, list_loss_terms(loss, context))]
-    divisor = get_sample_divisor(loss, context)
+    divisor = _create_divisor(context.sample_count)
     if (per_sample := structure.per_sample) is not None:
         terms = list_counted_terms(all_terms, structure.penalties)
         if len(per_sample) <= 1 and has_one_count(terms):

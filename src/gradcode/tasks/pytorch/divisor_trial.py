@@ -11,7 +11,7 @@ from gradcode.errors import InputError, find_store_error
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.batches import WHOLE_BATCH, BatchSource, PartCollator
 from gradcode.tasks.pytorch.divisor import (
-    SHARD_MEAN_ADVICE,
+    DECLARATION_ADVICE,
     SeveralDivisorsError,
     are_counts_equal,
     describe_several_divisors,
@@ -163,7 +163,7 @@ def _split_batches(
     if not batches:
         raise InputError(
             f"the model raises {failure} on {SHARD_SIZES[-1][0]} samples, so the trial cannot "
-            f"derive the divisor of its loss; support such batches, {SHARD_MEAN_ADVICE}"
+            f"derive the divisor of its loss; support such batches, or {DECLARATION_ADVICE}"
         )
     return batches
 

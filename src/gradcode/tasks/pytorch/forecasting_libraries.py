@@ -22,7 +22,7 @@ from gradcode.tasks.pytorch.covariates import (
     list_static_names,
 )
 from gradcode.tasks.pytorch.interface import Training, WindowBatch, WindowDataset
-from gradcode.tasks.pytorch.lightning import LightningLoss, adapt_lightning_training
+from gradcode.tasks.pytorch.lightning import LightningLoss, StepResult, adapt_lightning_training
 
 # A window with fewer values has no loss, because a library's scaler would find no deviation.
 MIN_CONTEXT_FRACTION = 0.25
@@ -60,6 +60,7 @@ class LibraryLoss(LightningLoss):
     loss_names: tuple[str, ...]  # Tests compare their forecasts with the library's.
     standardizes_covariates: bool
     library_steps: tuple[str, ...] = ()  # See called_steps.
+    ignored_hooks: tuple[str, ...]  # Like model.ignored_hooks, for the library's own methods.
 
     def bind_windows(self, windows: WindowDataset) -> None:
         """Raise InputError if the model does not fit windows."""
@@ -86,13 +87,13 @@ class LibraryLoss(LightningLoss):
         levels = getattr(self.module.loss, "quantiles", None)
         return [0.5] if levels is None else [round(float(level), 6) for level in levels]
 
-    def compute_training_loss(self, batch: Any, stage: str = "train") -> torch.Tensor:
+    def run_training_step(self, batch: Any, stage: str = "train") -> StepResult:
         if batch[-1].isnan().all():  # neuralforecast would raise.
-            return torch.zeros(())
-        return super().compute_training_loss(self.convert_batch(batch, stage), stage)
+            return StepResult(torch.zeros(()))
+        return super().run_training_step(self.convert_batch(batch, stage), stage)
 
     def compute_validation_loss(self, batch: Any) -> torch.Tensor:
-        return self.compute_training_loss(batch, "validate")
+        return self.run_training_step(batch, "validate").loss
 
     def forecast_windows(self, tensors: list[torch.Tensor]) -> torch.Tensor:
         self.trainer.set_stage("predict")
@@ -132,6 +133,7 @@ class NeuralForecastLoss(LibraryLoss):
     )
     standardizes_covariates = False
     library_steps = ("predict_step",)
+    ignored_hooks = ("on_fit_start", "on_validation_epoch_end", "predict_step", "validation_step")
 
     def bind_windows(self, windows: WindowDataset) -> None:
         import pandas
@@ -180,7 +182,7 @@ class NeuralForecastLoss(LibraryLoss):
         length += targets.shape[1]
         return {"temporal": temporal[..., -length:], "static": static, "y_idx": 0, **self._columns}
 
-    def compute_training_loss(self, batch: Any, stage: str = "train") -> torch.Tensor:
+    def run_training_step(self, batch: Any, stage: str = "train") -> StepResult:
         past, *covariates, targets = batch
         has_past = ~past[:, -self.module.input_size :].isnan().all(1, keepdim=True)
         batch = [past, *covariates, targets.where(has_past, torch.nan)]
@@ -191,7 +193,7 @@ class NeuralForecastLoss(LibraryLoss):
             val_size=0,
             test_size=0,
         ):
-            return super().compute_training_loss(batch, stage)
+            return super().run_training_step(batch, stage)
 
     def predict_quantiles(self, batch: Any) -> torch.Tensor:
         model = self.module
@@ -220,6 +222,11 @@ class PytorchForecastingLoss(LibraryLoss):
         "NormalDistributionLoss",
     )
     standardizes_covariates = True
+    ignored_hooks = (
+        *("on_after_backward", "on_fit_end", "on_load_checkpoint", "on_save_checkpoint"),
+        *("on_test_epoch_end", "on_train_epoch_end", "on_validation_epoch_end", "predict_step"),
+        *("test_step", "validation_step"),
+    )
 
     def bind_windows(self, windows: WindowDataset) -> None:
         self._features = features = windows.features

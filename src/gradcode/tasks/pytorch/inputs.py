@@ -14,7 +14,7 @@ from gradcode.common.hashing import compute_object_digest
 from gradcode.common.toml_literals import decode_literals
 from gradcode.dataset.covariates import respell_categories
 from gradcode.dataset.reader import FORMAT_VERSION, Dataset
-from gradcode.errors import InputError, find_store_error
+from gradcode.errors import InputError
 from gradcode.ingest.sources import resolve_dataset
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, Region
@@ -57,8 +57,8 @@ from gradcode.tasks.pytorch.export import (
 from gradcode.tasks.pytorch.files import FileSelection
 from gradcode.tasks.pytorch.forecasts import check_forecasts
 from gradcode.tasks.pytorch.interface import History, WindowDataset
-from gradcode.tasks.pytorch.lightning import LightningLoss, get_configured_steps
-from gradcode.tasks.pytorch.lightning_hooks import check_lightning_hooks, has_starting_hooks
+from gradcode.tasks.pytorch.lightning import get_configured_steps
+from gradcode.tasks.pytorch.lightning_hooks import check_lightning_hooks
 from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import ModelLayout, TorchManifest
 from gradcode.tasks.pytorch.model import (
@@ -69,7 +69,7 @@ from gradcode.tasks.pytorch.model import (
     copy_tensors,
     uses_history,
 )
-from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, get_torch_version
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, get_torch_version
 from gradcode.tasks.pytorch.optimizer import translate_optimizer
 from gradcode.tasks.pytorch.parquet import ParquetDataset
 from gradcode.tasks.pytorch.passes import PassRunner, StatefulPassRunner, compute_state_digest
@@ -218,39 +218,6 @@ def _run_second_trial(
     return runner
 
 
-def _check_starting_hooks(
-    create_cold_model: Callable[[], FlatModel], load_weights: Callable[..., None], revision: int
-) -> None:
-    """Raise InputError if the gradient depends on the weights that the starting hooks have read.
-
-    Two models repeat their hooks, one with the warm start's weights, and then load those.
-    """
-    digests, policy = set(), OperatorPolicy(revision)
-    for is_loaded in (False, True):
-        training = (model := create_cold_model()).training
-        assert isinstance(training.loss, LightningLoss)
-        if is_loaded:
-            load_weights(model)
-        try:
-            with compute_reproducibly(0, policy):
-                training.loss.start_training(training, training.loss.configured_steps)
-            load_weights(model := FlatModel(training, revision))
-            model.plan_regions()
-            tensors = copy_tensors(model.list_frozen_parameters() | model.list_buffers())
-            runner, weights = PassRunner(model, tensors.copy), model.read_weights()
-            source = open_batch_sources(training, revision)[0]
-            digests.add(compute_trial_digest(runner, source, weights, policy))
-        except Exception as error:  # A hook need not support a second call.
-            if find_store_error(error):
-                raise
-    if len(digests) > 1:
-        raise InputError(
-            "the loss depends on a value that on_fit_start or on_train_start computes from the "
-            "weights, but these hooks run before model.warm_start is loaded; remove that key, and "
-            "load the weights in the factory"
-        )
-
-
 def _check_arguments(arguments: dict[str, Any]) -> None:
     """Raise InputError for a value of a JobConfig from Python that would change in the log."""
     for name, value in decode_literals(arguments, str).items():
@@ -327,7 +294,10 @@ def prepare_torch_inputs(
         if rules.checks_library_models:
             check_shipped_config(model.module, factory.modules, config.model.omit_frozen_parameters)
         if rules.runs_lightning_hooks:
-            check_lightning_hooks(model.training)
+            check_lightning_hooks(model.training, config.model.ignored_hooks, export is not None)
+        has_declared_count = model.training.count_targets is not None
+        if has_declared_count and config.model.loss_reduction:
+            raise InputError("Training.count_targets and model.loss_reduction are set; remove one")
         batch_source = open_batch_sources(model.training, revision)[0]
         sample_count, dataset_files = batch_source.count_samples(), batch_source.describe_files()
         constant_digest: str | None = None
@@ -385,7 +355,7 @@ def prepare_torch_inputs(
             samples = digest_samples(
                 batch_source, scan_timeout=scan_timeout, on_batch=finder.add_batch
             )
-            if config.model.loss_reduction is None:
+            if config.model.loss_reduction is None and not has_declared_count:
                 loss_structure = derive_loss_structure(
                     runner, layout, batch_source, finder.list_indices(), weights, policy
                 )
@@ -403,14 +373,6 @@ def prepare_torch_inputs(
                 samples.scan and has_preallocated_cache(batch_source.dataset, memory_digests)
             ):
                 dataset_digest = None  # It may include uninitialized memory.
-            if export and rules.runs_lightning_hooks and has_starting_hooks(model.training):
-                _check_starting_hooks(
-                    partial(create_model, history, None, series_ids, config, revision, factory),
-                    partial(
-                        load_export, export=export, series_ids=series_ids, allows_other_loss=True
-                    ),
-                    revision,
-                )
         selection.warn_about_unlisted_files()
     has_loaded_extra_state = bool(extra_state) and export is not None and rules.loads_extra_state
     manifest = TorchManifest(
@@ -455,6 +417,7 @@ def prepare_torch_inputs(
         dataset_location,
         changes_model_code=export is not None and has_other_code(export, factory),
         has_gradient_metadata=layout is not None,
+        has_declared_count=has_declared_count,
         sample_activation_bytes=sample_bytes,
     )
     return replace(inputs, ignores_warm_start=bool(config.model.warm_start) and export is None)

@@ -101,6 +101,8 @@ def read_values(
 ) -> dict[str, Any]:
     """Return, by path, what the user's objects and modules refer to, except for carried tensors."""
     roots: list[tuple[str, Any]] = [("model", model.module), ("loss", model.training.loss)]
+    if model.training.count_targets is not None:
+        roots.append(("count_targets", model.training.count_targets))
     for source in sources:
         roots += [("dataset", source.dataset), ("collate_fn", source.collate_fn)]
     if package is not None:

@@ -43,6 +43,9 @@ class Training(NamedTuple):
     optimizer: torch.optim.Optimizer | None = None  # None: the job's training.* keys apply.
     scheduler: torch.optim.lr_scheduler.LRScheduler | None = None  # Advanced once a step.
     quantiles: Sequence[float] | None = None  # Increasing, with 0.5.
+    # Takes the model's outputs and the batch, and returns the number that divides the batch's loss.
+    # A step then has the mean of its shards' gradients, weighted by these counts.
+    count_targets: Callable[[Any, Any], Any] | None = None
 
 
 class StepLoss(torch.nn.Module):

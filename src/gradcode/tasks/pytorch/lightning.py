@@ -3,7 +3,7 @@
 Nothing here imports Lightning, which has two package names.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from copy import deepcopy
 from functools import partial
@@ -11,7 +11,7 @@ from importlib import import_module
 from math import nan
 from numbers import Real
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch.utils.data import DataLoader
@@ -37,11 +37,14 @@ def find_package(value: object, class_name: str = "LightningModule") -> str | No
     return next((name for name in PACKAGES for item in modules if item.startswith(name)), None)
 
 
-def is_overridden(value: object, method_name: str, packages: tuple[str, ...] = ()) -> bool:
-    """Return whether code outside Lightning and packages defines the method."""
+def get_method_package(value: object, method_name: str) -> str | None:
+    """Return the top-level package that defines the method, or None if there is no such method."""
     method = getattr(value, method_name, None)
-    package = str(getattr(method, "__module__", "")).partition(".")[0]
-    return method is not None and package not in (*LIGHTNING_PACKAGES, *packages)
+    return None if method is None else str(getattr(method, "__module__", "")).partition(".")[0]
+
+
+def is_overridden(value: object, method_name: str) -> bool:
+    return get_method_package(value, method_name) not in (None, *LIGHTNING_PACKAGES)
 
 
 class TrainerStub:
@@ -144,6 +147,16 @@ def _discard_appended_items(module: torch.nn.Module) -> Iterator[None]:
             del item[length:]
 
 
+class StepResult(NamedTuple):
+    loss: torch.Tensor
+    outputs: Any = None  # Of training_step. None if a batch without targets has skipped it.
+    batch: Any = None  # As training_step has received it.
+
+
+def _count_step_targets(count_targets: Callable[[Any, Any], Any], step: StepResult, _: Any) -> Any:
+    return 0 if step.outputs is None else count_targets(step.outputs, step.batch)
+
+
 class LightningLoss(StepLoss):
     """Calls the step methods of a LightningModule. Its buffer carries the global step."""
 
@@ -205,9 +218,11 @@ class LightningLoss(StepLoss):
                 batch = getattr(owner, name)(batch, torch.device("cpu"), 0)
         return batch
 
-    def call_step(self, stage: str, method_name: str, batch: Any) -> Any:
+    def _call_step(self, stage: str, method_name: str, batch: Any) -> tuple[Any, Any]:
+        """Return the method's result, and the batch after the hooks."""
         with self._refuse_option_changes(method_name):
-            return self._call_method(stage, method_name, self.apply_batch_hooks(stage, batch))
+            batch = self.apply_batch_hooks(stage, batch)
+            return self._call_method(stage, method_name, batch), batch
 
     def _call_method(self, stage: str, method_name: str, batch: Any) -> Any:
         trainer, method = self.trainer, getattr(self.module, method_name)
@@ -219,16 +234,17 @@ class LightningLoss(StepLoss):
         with _discard_appended_items(self.module):
             return method(*(batch, index)[: 1 + takes_index])
 
-    def compute_training_loss(self, batch: Any, stage: str = "train") -> torch.Tensor:
-        if (loss := _read_loss(self.call_step(stage, "training_step", batch))) is None:
+    def run_training_step(self, batch: Any, stage: str = "train") -> StepResult:
+        outputs, batch = self._call_step(stage, "training_step", batch)
+        if (loss := _read_loss(outputs)) is None:
             raise InputError('training_step must return a scalar tensor, or a dict with "loss"')
-        return loss
+        return StepResult(loss, outputs, batch)
 
     def compute_validation_loss(self, batch: Any) -> torch.Tensor:
         if is_overridden(self.module, "validation_step"):
             # The hooks and the step may modify the batch, which training_step may need.
             step_batch = deepcopy(batch) if self.runs_all_hooks else batch
-            result = self.call_step("validate", "validation_step", step_batch)
+            result = self._call_step("validate", "validation_step", step_batch)[0]
             values, self._logged_values = self._logged_values, {}
             for value in [*values.values(), result]:
                 if isinstance(value, Real if self.runs_all_hooks else float):
@@ -239,7 +255,7 @@ class LightningLoss(StepLoss):
                     return loss
             if values and self.runs_all_hooks:
                 raise InputError(f"validation_step must log a scalar as {next(iter(values))}")
-        return self.compute_training_loss(batch, "validate")
+        return self.run_training_step(batch, "validate").loss
 
     def predict_outputs(self, batch: list[torch.Tensor]) -> Any:
         """Return the module's outputs for the windows (*inputs, targets), as Trainer.predict."""
@@ -265,12 +281,12 @@ class LightningLoss(StepLoss):
             )
         return self.module(*result[:input_count])
 
-    def forward(self, batch: Any) -> torch.Tensor:
+    def forward(self, batch: Any) -> torch.Tensor | StepResult:
         if not self.training:
             return self.compute_validation_loss(batch)
-        loss = self.compute_training_loss(batch)
+        result = self.run_training_step(batch)
         self.global_step += 1
-        return loss
+        return result
 
     def start_training(self, training: Training, steps: int) -> None:
         """Call the last hooks before the first step. They may change the module and the rates."""
@@ -300,9 +316,6 @@ class LightningLoss(StepLoss):
                 scheduler.step()
         finally:
             trainer.global_step, trainer.is_step_finished = original, False
-
-    def list_schedulers(self) -> list[Any]:
-        return [scheduler for scheduler, _ in self._configuration[1]]
 
     def configure_optimizer(self, steps: int) -> tuple[Any, list[tuple[Any, int]]]:
         if steps == self.configured_steps:
@@ -404,4 +417,6 @@ def adapt_lightning_training(
         loss.called_steps += ("predict_step",)
     loss.trainer.train_dataloader = dataset if isinstance(dataset, DataLoader) else None
     loss.start_training(training, steps)
+    if (count_targets := training.count_targets) is not None:
+        training = training._replace(count_targets=partial(_count_step_targets, count_targets))
     return training._replace(loss=loss, dataset=dataset, validation=validation)

@@ -1,164 +1,111 @@
-"""Refuses or reports each hook of a new Lightning job that is not called."""
+"""Refuses each overridden hook that a new Lightning job would not call, unless the job lists it."""
 
-import ast
 import logging
 from collections.abc import Iterator
 from importlib import import_module
-from types import NoneType
 from typing import Any
 
 from gradcode.errors import InputError
 from gradcode.tasks.pytorch.forecasting_libraries import LOSS_TYPES
 from gradcode.tasks.pytorch.interface import Training, WindowDataset
-from gradcode.tasks.pytorch.lightning import LIGHTNING_PACKAGES, LightningLoss, is_overridden
-from gradcode.tasks.pytorch.side_effects import (
-    IMMUTABLE_TYPES,
-    SideEffectFinder,
-    find_definition,
-    list_read_attributes,
+from gradcode.tasks.pytorch.lightning import (
+    BATCH_HOOKS,
+    LightningLoss,
+    get_method_package,
+    is_overridden,
 )
 
 logger = logging.getLogger("gradcode.data")
 
-LIBRARY_PACKAGES = tuple(LOSS_TYPES)  # Their uncalled hooks only log.
-STARTING_HOOKS = ("configure_model", "on_fit_start", "on_train_start", "prepare_data", "setup")
-PASS_METHODS = (
-    *("on_before_batch_transfer", "transfer_batch_to_device", "on_after_batch_transfer"),
-    *("training_step", "validation_step", "predict_step", "forward", "train", "eval"),
-    *("train_dataloader", "val_dataloader"),
+# A Trainer calls these after it has loaded a checkpoint, but a job before its warm start.
+STARTING_HOOKS = ("on_fit_start", "on_train_start")
+CALLED_HOOKS = (
+    *("configure_model", "prepare_data", "setup", "train_dataloader", "val_dataloader"),
+    *STARTING_HOOKS,
+    *BATCH_HOOKS,
 )
-# These do not run in Trainer.fit, or after its model is complete.
-INACTIVE_PREFIXES = (
-    *("on_test", "test_", "predict_dataloader", "teardown", "on_exception"),
-    *("on_load_checkpoint", "on_save_checkpoint", "load_state_dict", "state_dict"),
+MODULE_HOOKS = (
+    *("configure_callbacks", "lr_scheduler_step", "predict_step", "test_step", "validation_step"),
 )
-# The Trainer calls these in evaluation mode, and restores the modes after the last one.
-EVALUATION_PREFIXES = (
-    *("on_validation_start", "on_validation_epoch", "on_validation_batch", "on_validation_end"),
-    "on_predict",
-)
-# The optimizer applies the gradient of a backward pass in these.
-GRADIENT_HOOKS = ("on_after_backward", "on_before_backward", "on_before_optimizer_step")
-# The job file replaces these classes of Lightning's callbacks package.
-REPORTING_CALLBACKS = (
-    *("Checkpoint", "DeviceStatsMonitor", "EarlyStopping", "LearningRateMonitor", "ModelSummary"),
-    *("ProgressBar", "ThroughputMonitor", "Timer"),
-)
-ADVICE = (
-    "a job does not call it; delete it if it only reports, or else do the same in training_step, "
-    "with a scheduler, or in the factory"
-)
+DATA_MODULE_HOOKS = ("load_state_dict", "on_exception", "state_dict")
+# Trainer.fit does not call these, so no weight depends on them.
+UNUSED_PREFIXES = ("on_test", "test_", "predict_")
 
 
-def _list_uncalled_hooks(loss: LightningLoss) -> Iterator[tuple[Any, str]]:
+def _list_uncalled_names(loss: LightningLoss) -> set[str]:
     """The names come from the installed Lightning, so a hook of a later release is checked too."""
     hooks = import_module(f"{loss.package}.core.hooks")
     classes = hooks.CheckpointHooks, hooks.DataHooks, hooks.ModelHooks
     names = {name for item in classes for name in vars(item) if not name.startswith("_")}
-    names -= {*STARTING_HOOKS, *PASS_METHODS}
-    module_names = {"configure_callbacks", "lr_scheduler_step", "test_step"} | (
-        {"predict_step", "validation_step"} - set(loss.called_steps)
-    )
+    return names - set(CALLED_HOOKS)
+
+
+def _needs_declaration(owner: Any, name: str) -> bool:
+    library = LOSS_TYPES.get(get_method_package(owner, name) or "")
+    return is_overridden(owner, name) and not (library and name in library.ignored_hooks)
+
+
+def _iterate_uncalled_hooks(loss: LightningLoss) -> Iterator[tuple[Any, str]]:
     for owner, own_names in [
-        (loss.module, module_names),
-        (loss.trainer.datamodule, {"load_state_dict", "on_exception", "state_dict"}),
+        (loss.module, set(MODULE_HOOKS) - set(loss.called_steps)),
+        (loss.trainer.datamodule, set(DATA_MODULE_HOOKS)),
     ]:
-        for name in sorted(names | own_names):
-            if is_overridden(owner, name, LIBRARY_PACKAGES):
+        for name in sorted(_list_uncalled_names(loss) | own_names):
+            if _needs_declaration(owner, name):
                 yield owner, name
 
 
-def _check_hook(owner: Any, name: str, read_attributes: set[str], is_root_training: bool) -> None:
-    packages = (*LIGHTNING_PACKAGES, *LIBRARY_PACKAGES)
-    is_evaluating = name.startswith(EVALUATION_PREFIXES)
-    finder = SideEffectFinder(
-        read_attributes, packages, is_evaluating, name in GRADIENT_HOOKS, is_root_training
-    )
-    if statement := finder.find_statement(getattr(owner, name)):
-        subject = f"{type(owner).__name__}.{name}"
-        raise InputError(f"{subject} may change the training with `{statement}`, but {ADVICE}")
+def _describe_key(ignored_hooks: tuple[str, ...], names: list[str]) -> str:
+    items = ", ".join(f'"{name}"' for name in dict.fromkeys([*ignored_hooks, *names]))
+    return f"model.ignored_hooks = [{items}]"
 
 
-def _check_callbacks(loss: LightningLoss) -> None:
-    package, result = import_module(f"{loss.package}.callbacks"), loss.module.configure_callbacks()
-    reporting_types = tuple(getattr(package, x) for x in REPORTING_CALLBACKS if hasattr(package, x))
-    names = [name for name in vars(package.Callback) if name.startswith(("on_", "setup"))]
-    for callback in result if isinstance(result, list | tuple) else filter(None, [result]):
-        for name in [name for name in names if not name.startswith(INACTIVE_PREFIXES)]:
-            function = getattr(getattr(callback, name), "__func__", None)
-            is_skipped = isinstance(callback, reporting_types) and not is_overridden(callback, name)
-            if function is not getattr(package.Callback, name) and not is_skipped:
-                _check_hook(callback, name, set(), loss.module.training)
+def _check_ignored_names(loss: LightningLoss, ignored_hooks: tuple[str, ...]) -> None:
+    names = {*_list_uncalled_names(loss), *MODULE_HOOKS, *DATA_MODULE_HOOKS, *STARTING_HOOKS}
+    for name in sorted(set(ignored_hooks) - (names - set(loss.called_steps))):
+        raise InputError(
+            f"model.ignored_hooks has {name!r}, which is not a hook that a job leaves uncalled"
+        )
 
 
-def _logs_name(hook: Any, name: str | None) -> bool:
-    nodes = ast.walk(find_definition(hook) or ast.Pass())
-    calls = [x for x in nodes if isinstance(x, ast.Call) and ast.unparse(x.func)[:8] == "self.log"]
-    name_nodes: list[ast.expr] = []
-    for call in calls:
-        keywords = [x.value for x in call.keywords if x.arg in ("name", "dictionary")]
-        for node in [*call.args[:1], *keywords]:
-            name_nodes += filter(None, node.keys) if isinstance(node, ast.Dict) else [node]
-    return name is not None and any(repr(name) in ast.unparse(node) for node in name_nodes)
-
-
-def _list_submodule_aliases(module: Any) -> set[str]:
-    """Return the attributes of module whose object is also an attribute of a submodule."""
-    ids = {id(x) for item in module.modules() if item is not module for x in vars(item).values()}
-    return {
-        name
-        for name, value in vars(module).items()
-        if id(value) in ids and not isinstance(value, (*IMMUTABLE_TYPES, NoneType, tuple))
-    }
-
-
-def _iterate_schedule_functions(schedulers: list[Any]) -> Iterator[Any]:
-    """Yield the user's functions that compute a rate."""
-    for scheduler in filter(None, schedulers):
-        yield from getattr(scheduler, "lr_lambdas", ())
-        yield from _iterate_schedule_functions(getattr(scheduler, "_schedulers", []))
-        if is_overridden(scheduler, "get_lr", ("torch",)):
-            yield scheduler.get_lr
-
-
-def has_starting_hooks(training: Training) -> bool:
-    """Return whether the user's code runs in LightningLoss.start_training."""
-    return isinstance(training.loss, LightningLoss) and any(
-        is_overridden(training.model, name, LIBRARY_PACKAGES)
-        for name in ("on_fit_start", "on_train_start")
-    )
-
-
-def check_lightning_hooks(training: Training) -> None:
-    """Raise InputError if an uncalled hook may change the weights, a rate or a forecast."""
+def check_lightning_hooks(
+    training: Training, ignored_hooks: tuple[str, ...], has_warm_start: bool
+) -> None:
+    """Raise InputError for a hook outside ignored_hooks that does not run as under a Trainer."""
     if not isinstance(loss := training.loss, LightningLoss):
+        if ignored_hooks:
+            raise InputError("model.ignored_hooks is set, but the job calls no training_step")
         return
-    # What only validation_step reads affects no weight, unless a scheduler monitors it.
-    readers = [name for name in PASS_METHODS if name != "validation_step" or loss.monitored_name]
-    functions = [*_iterate_schedule_functions([training.scheduler, *loss.list_schedulers()])]
-    for item in loss.module.modules():
-        functions += [*item._forward_pre_hooks.values(), *item._forward_hooks.values()]
-    owners = [loss.module, loss.trainer.datamodule]
-    read_attributes = list_read_attributes(owners, readers, functions)
-    read_attributes |= _list_submodule_aliases(loss.module)
+    _check_ignored_names(loss, ignored_hooks)
     has_forecasts = isinstance(training.dataset, WindowDataset)
-    inactive_prefixes: tuple[str, ...] = (*INACTIVE_PREFIXES, "validation_step")
-    inactive_prefixes += () if has_forecasts else ("on_predict",)
-    for owner, name in _list_uncalled_hooks(loss):
+    unused_prefixes = UNUSED_PREFIXES + (() if has_forecasts else ("on_predict",))
+    refused: dict[str, str] = {}
+    for owner, name in _iterate_uncalled_hooks(loss):
         subject = f"{type(owner).__name__}.{name}"
-        if name == "configure_callbacks":
-            _check_callbacks(loss)
-        elif name == "lr_scheduler_step":
-            if training.scheduler is not None:  # LightningLoss checks the module's own schedulers.
-                raise InputError("an override of lr_scheduler_step is not supported")
-        elif name == "predict_step":
-            if has_forecasts and training.forecast is None:
-                raise InputError(f"{subject} is not called for this library; override forward")
-        elif not name.startswith(inactive_prefixes):
-            _check_hook(owner, name, read_attributes, loss.module.training)
-            if _logs_name(getattr(owner, name), loss.monitored_name):
-                raise InputError(
-                    f"{subject} logs {loss.monitored_name}, which ReduceLROnPlateau monitors, but "
-                    "a job does not call it; log that value only in validation_step"
-                )
-        logger.warning("%s is not called.", subject)
+        if name == "lr_scheduler_step" and training.scheduler is not None:
+            # LightningLoss checks the module's own schedulers.
+            raise InputError("an override of lr_scheduler_step is not supported")
+        if name == "predict_step" and has_forecasts and training.forecast is None:
+            raise InputError(f"{subject} is not called for this library; override forward")
+        if name in ignored_hooks:
+            continue
+        if name.startswith(unused_prefixes):
+            logger.warning("%s is not called.", subject)
+        else:
+            refused[subject] = name
+    if refused:
+        monitor_note = f"; ReduceLROnPlateau gets {loss.monitored_name} only from validation_step"
+        raise InputError(
+            f"a job does not call {', '.join(refused)}; move whatever changes a tensor, a "
+            "gradient, a mode, a rate or a value that a step reads to training_step, a scheduler "
+            f"or the factory, and then set {_describe_key(ignored_hooks, [*refused.values()])}"
+            + monitor_note
+            * bool(loss.monitored_name)
+        )
+    names = [x for x in STARTING_HOOKS if x not in ignored_hooks]
+    if has_warm_start and (names := [x for x in names if _needs_declaration(loss.module, x)]):
+        raise InputError(
+            f"a job calls {' and '.join(names)} before it loads model.warm_start; if the module "
+            "reads its weights there, remove that key and load the weights in the factory, or "
+            f"else set {_describe_key(ignored_hooks, names)}"
+        )

@@ -63,15 +63,19 @@ def call_factory(
         result = expand_lightning_result(function(**arguments))
         if not isinstance(result, tuple) or not 3 <= len(result) <= len(Training._fields):
             raise InputError("the function must return (model, loss, dataset[, validation])")
-        if is_lightning_training(training := Training(*result)):
+        training = Training(*result)
+        for name in ("forecast", "count_targets"):
+            if (value := getattr(training, name)) is not None and not callable(value):
+                raise InputError(
+                    f"{name} is a {type(value).__name__}, which is not callable; name the "
+                    "Training's fields"
+                )
+        if is_lightning_training(training):
             training = adapt_library_training(training, policy.rules, steps)
     if not isinstance(training.model, torch.nn.Module):
         raise InputError(f"the model is a {type(training.model).__name__}, not a torch.nn.Module")
     if training.loss is not None and not callable(training.loss):
         raise InputError(f"the loss is a {type(training.loss).__name__}, which is not callable")
-    if training.forecast is not None and not callable(training.forecast):
-        kind = type(training.forecast).__name__
-        raise InputError(f"forecast is a {kind}, which is not callable; name the Training's fields")
     levels = [] if training.quantiles is None else list(training.quantiles)
     if levels and not (0.5 in levels and all(np.diff([0, *levels, 1]) > 0)):
         raise InputError(f"quantiles = {levels} must increase within (0, 1) and include 0.5")
@@ -368,8 +372,20 @@ class FlatModel:
                 return name
         return None
 
-    def run_backward(self, loss: torch.Tensor, weight: float) -> None:
-        """Set the gradients to weight times those of loss. Hooks of parameters get no weight."""
+    def write_gradient(self, loss: torch.Tensor, weight: float, gradient: FloatArray) -> int:
+        """Like move_gradient, for weight times loss. Return GradientMetadata.used_tensors."""
+        is_flat = self._rules.scales_flat_gradient
+        if loss.requires_grad and not is_flat:  # A shard without targets may return a constant.
+            self._run_scaled_backward(loss, weight)
+        elif loss.requires_grad and weight:
+            loss.backward()
+        tensors = [tensor for tensor in self.parameters.values() if tensor.numel()]
+        flags = sum(1 << index for index, tensor in enumerate(tensors) if tensor.grad is not None)
+        self.move_gradient(gradient, weight if is_flat else 1.0)
+        return flags
+
+    def _run_scaled_backward(self, loss: torch.Tensor, weight: float) -> None:
+        """Until revision 6. Only the hooks of parameters get no weight."""
         hooked_parameters = [
             item
             for item in self.parameters.values()
@@ -386,14 +402,12 @@ class FlatModel:
             if parameter.grad is not None:
                 parameter.grad = parameter.grad * factor
 
-    def read_usage_flags(self) -> int:
-        """Return GradientMetadata.used_tensors. Call this before move_gradient."""
-        tensors = [tensor for tensor in self.parameters.values() if tensor.numel()]
-        return sum(1 << index for index, tensor in enumerate(tensors) if tensor.grad is not None)
-
-    def move_gradient(self, gradient: FloatArray) -> None:
-        """Overwrite the start of gradient with the parameters' gradients, and free those."""
+    @np.errstate(all="ignore")  # The protocol reports a gradient that is not finite.
+    def move_gradient(self, gradient: FloatArray, factor: float = 1.0) -> None:
+        """Write factor times the parameters' gradients to the start of gradient, and free those."""
         for name, _, view in self._iterate_arrays(gradient):
-            parameter = self.parameters[name]
-            view[...] = 0 if parameter.grad is None else parameter.grad.to_dense().numpy()
-            parameter.grad = None
+            if (values := self.parameters[name].grad) is None:
+                view.fill(0)
+            else:
+                np.multiply(values.to_dense().numpy(), np.float32(factor), out=view)
+            self.parameters[name].grad = None

@@ -179,6 +179,7 @@ class ClampedScalar(NamedTuple):
 class PassContext:
     tensors: list[torch.Tensor] = field(default_factory=list)  # The parameters and the batch.
     sample_count: int = 0
+    declared_count: float | None = None  # The result of Training.count_targets.
     loss_call_counts: Counter[str] = field(default_factory=Counter)
     clamped_scalars: list[ClampedScalar] = field(default_factory=list)
 

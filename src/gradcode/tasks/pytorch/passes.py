@@ -20,8 +20,8 @@ from gradcode.errors import InputError
 from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import Region
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.pytorch.batches import compute_loss, list_tensors
-from gradcode.tasks.pytorch.divisor import MAX_EMPTY_COUNT, DivisorFunction, get_sample_divisor
+from gradcode.tasks.pytorch.batches import compute_loss, list_tensors, read_declared_count
+from gradcode.tasks.pytorch.divisor import MAX_EMPTY_COUNT, DivisorFunction, get_declared_divisor
 from gradcode.tasks.pytorch.manifest import Counter, ModelLayout
 from gradcode.tasks.pytorch.model import FlatModel, Tensors, list_matrix_shapes, split_vector
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
@@ -107,7 +107,10 @@ class PassRunner:
         with compute_reproducibly(batch.seed, policy), torch.enable_grad():
             policy.pass_context.sample_count = batch.sample_count
             policy.pass_context.tensors = [*self.model.parameters.values(), *list_tensors(values)]
-            yield compute_loss(self.model.training, values)[1]
+            outputs, loss = compute_loss(training := self.model.training, values)
+            policy.pass_context.declared_count = read_declared_count(training, outputs, values)
+            del outputs  # The backward pass may not need them.
+            yield loss
 
     def compute_gradient(
         self,
@@ -117,20 +120,18 @@ class PassRunner:
         shard_count: int,
         gradient: FloatArray,
         policy: OperatorPolicy,
-        prepare_divisor: DivisorFunction = get_sample_divisor,
+        prepare_divisor: DivisorFunction = get_declared_divisor,
     ) -> tuple[float, GradientMetadata]:
         """Overwrite gradient and return the loss, both times the batch's divisor / batch_size."""
         with self.load_state(weights, batch.step_count):
             with self.run_forward(batch, policy) as loss:
                 divisor = prepare_divisor(loss, policy.pass_context)
-                if loss.requires_grad:  # A shard without targets may return a constant.
-                    self.model.run_backward(loss, divisor.gradient_weight / batch_size)
+                weight = divisor.gradient_weight / batch_size
+                used_tensors = self.model.write_gradient(loss, weight, gradient)
                 weight = divisor.loss_weight / batch_size
                 weighted_loss = (loss.detach() * weight).item() if weight else 0.0
                 if divisor.has_penalty and abs(divisor.divisor) <= MAX_EMPTY_COUNT:
                     weighted_loss = 0.0 if isnan(weighted_loss) else weighted_loss  # Of 0 / 0.
-            used_tensors = self.model.read_usage_flags()
-            self.model.move_gradient(gradient)
             self._write_state_change(weights, batch.step_count, shard_count, gradient)
         return weighted_loss, GradientMetadata(divisor.divisor, divisor.min_divisor, used_tensors)
 

@@ -15,7 +15,7 @@ from gradcode.tasks.pytorch.batches import (
     list_tensors,
     run_model,
 )
-from gradcode.tasks.pytorch.divisor import ShardDivisor, get_sample_divisor
+from gradcode.tasks.pytorch.divisor import ShardDivisor, get_declared_divisor
 from gradcode.tasks.pytorch.inspection import list_changed_paths, list_clock_calls, read_values
 from gradcode.tasks.pytorch.loss_terms import list_loss_terms
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, PassContext
@@ -47,11 +47,12 @@ def compute_trial_digest(
     counts: list[float] = []
 
     def record_counts(loss: torch.Tensor, context: PassContext) -> ShardDivisor:
-        counts.extend(term.clamped_count for term in list_loss_terms(loss, context))
-        return get_sample_divisor(loss, context)
+        if context.declared_count is None:
+            counts.extend(term.clamped_count for term in list_loss_terms(loss, context))
+        return get_declared_divisor(loss, context)
 
     loss = runner.compute_gradient(weights, batch, 1, 1, gradient, policy, record_counts)[0]
-    # A masked mean is 0 / 0 in a batch without targets.
+    # A masked mean is 0 / 0 in a batch without targets. A declared count of 0 gives zeros.
     if all(counts) and not (np.isfinite(loss) and np.isfinite(gradient).all()):
         raise InputError(
             f"the first loss ({loss}) or its gradient is not finite; if targets can be NaN, "

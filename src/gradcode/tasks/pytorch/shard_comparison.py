@@ -29,11 +29,11 @@ from gradcode.tasks.pytorch.batch_statistics import (
 )
 from gradcode.tasks.pytorch.batches import WHOLE_BATCH, PartCollator, list_tensors
 from gradcode.tasks.pytorch.divisor import (
-    SHARD_MEAN_ADVICE,
+    DECLARATION_ADVICE,
     DivisorFunction,
     ShardDivisor,
     compute_missing_count,
-    get_sample_divisor,
+    get_declared_divisor,
     list_counted_terms,
     prepare_divisor,
 )
@@ -68,7 +68,7 @@ WEIGHT_PROBE_COUNT, WEIGHT_PROBE_FACTOR = 8, 4
 NOT_ADDITIVE_ADVICE = (
     "as with RMSE, Dice, a sum, weights that are normalized by the batch, Python's max(count, 1), "
     "or a loss that compares or ranks samples; return a sum divided by one count, such as "
-    f"mask.sum().clamp(min=1), {SHARD_MEAN_ADVICE}"
+    f"mask.sum().clamp(min=1), or {DECLARATION_ADVICE}"
 )
 
 Result = TypeVar("Result")
@@ -242,14 +242,12 @@ class ShardComparison:
     ) -> ShardDivisor:
         with self._run_forward(part, seed) as loss:
             divisor = function(loss, self._policy.pass_context)
-            if loss.requires_grad:
-                self._runner.model.run_backward(loss, divisor.gradient_weight)
-            self._runner.model.move_gradient(gradient)
+            self._runner.model.write_gradient(loss, divisor.gradient_weight, gradient)
         return divisor
 
     def compute_gradient(self, part: Part, seed: int = 0) -> FloatArray:
         gradient = np.zeros_like(self._weights)
-        self._write_gradient(part, get_sample_divisor, gradient, seed)
+        self._write_gradient(part, get_declared_divisor, gradient, seed)
         gradient /= np.float32(part.sample_count)
         return gradient
 

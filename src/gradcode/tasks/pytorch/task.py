@@ -36,7 +36,7 @@ from gradcode.tasks.pytorch.batches import PartCollator, compute_loss
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.covariates import restore_covariates
 from gradcode.tasks.pytorch.dataset_digest import READ_TIMEOUT_SECONDS, compute_dataset_digest
-from gradcode.tasks.pytorch.divisor import get_sample_divisor, prepare_revision_5_divisor
+from gradcode.tasks.pytorch.divisor import get_declared_divisor, prepare_revision_5_divisor
 from gradcode.tasks.pytorch.export import HistoryDescription, list_frozen_digests, write_export
 from gradcode.tasks.pytorch.forecasts import (
     compute_probe_forecast,
@@ -269,7 +269,9 @@ class TorchTask:
             result = checker.compute_gradient(weights, batch, gradient)
         else:
             counts = manifest.loss_counts
-            function = partial(prepare_revision_5_divisor, counts) if counts else get_sample_divisor
+            function = (
+                partial(prepare_revision_5_divisor, counts) if counts else get_declared_divisor
+            )
             arguments = weights, batch, spec.batch_size, spec.shard_count, gradient, policy
             result = self._call_job_code(self._runner.compute_gradient, *arguments, function)
         loss, self._last_gradient.metadata = result
