@@ -532,9 +532,11 @@ def test_weighted_loss_of_hard_examples_does_not_keep_the_divisor_of_all_targets
 def test_trial_interrupts_a_loop_that_two_samples_cannot_end(tmp_path, has_class_weights):
     arguments, tracer = {"has_class_weights": has_class_weights}, sys.gettrace()
     try:
-        spec = prepare_model(tmp_path, "create_triplet_model", arguments)
+        with pytest.raises(InputError, match="do not add up"):  # The negatives are in the batch.
+            prepare_model(tmp_path, "create_triplet_model", arguments)
     except KeyboardInterrupt as error:
         pytest.fail(str(error))
+    spec = prepare_model(tmp_path, "create_triplet_model", arguments, loss_reduction="shard_mean")
     task = load_task(spec)
     assert compute_gradient(task, task.create_weights())[1].any()
     assert sys.gettrace() is tracer

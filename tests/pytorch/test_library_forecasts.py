@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from torch_jobs import compute_gradient, load_task, prepare_job, train_job
+from torch_jobs import compute_batch_gradient, compute_gradient, load_task, prepare_job, train_job
 
 from gradcode.errors import InputError
 from gradcode.tasks.pytorch.forecasts import predict_batch
@@ -27,14 +27,16 @@ TRAINER_OPTIONS = dict(logger=False, enable_progress_bar=False, enable_model_sum
 SMALL_SIZES = dict(hidden_size=16, encoder_hidden_size=16, conv_hidden_size=16, modes=2)
 FACTORY = """
 from neuralforecast.losses import pytorch as losses
-from neuralforecast.models import LSTM, MLP
+from neuralforecast.models import LSTM, MLP, Informer
+from gradcode.torch import Training
 
-def create_model(history, model):
-    return eval(model), history.create_windows(28)
+def create_model(history, model, count):
+    model, windows = eval(model), history.create_windows(28)
+    return Training(model, model.training_step, windows, count_targets=count and eval(count))
 """
 
 
-def prepare_model(directory, model, **options):
+def prepare_model(directory, model, count=None, **options):
     generator, lines = np.random.default_rng(0), ["unique_id,ds,y,promotion"]
     for series, day in np.ndindex(4, 100):
         promotion = generator.integers(2)
@@ -44,7 +46,7 @@ def prepare_model(directory, model, **options):
     (file := directory / "model.py").write_text(FACTORY)
     data = {"path": f"{directory}/table.csv", "future_columns": ["promotion"], "horizon": HORIZON}
     options |= {"file": file, "data": data, "training": {"steps": 1, "batch_size": 64}}
-    return prepare_job(directory, "create_model", {"model": model}, **options)
+    return prepare_job(directory, "create_model", {"model": model, "count": count}, **options)
 
 
 @pytest.fixture(scope="module")
@@ -231,6 +233,27 @@ def test_pytorch_forecasting_model(task, name, loss):
 def test_model_with_another_forecast_is_refused(tmp_path, model, message):
     with pytest.raises(InputError, match=message):
         prepare_model(tmp_path, model)
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        "MLP(7, 14, hidden_size=4, loss=losses.IQLoss())",
+        "Informer(7, 14, hidden_size=8, conv_hidden_size=4)",
+    ],
+)
+def test_random_model_needs_no_declaration(tmp_path, model):
+    task = load_task(prepare_model(tmp_path, model))
+    assert compute_gradient(task, task.create_weights(), version=4)[1].any()
+
+
+def test_declared_count_gets_the_batch_of_the_library(tmp_path):
+    model = "MLP(7, 14, hidden_size=4)"
+    count = "lambda outputs, batch: batch['temporal'][:, -1, -7:].sum()"  # Of available_mask.
+    specs = [prepare_model(tmp_path, model, item) for item in (count, None)]
+    actual, expected = (compute_batch_gradient(spec, load_task(spec))[1] for spec in specs)
+    assert specs[0].inputs.has_declared_count
+    np.testing.assert_allclose(actual, expected, rtol=1e-4, atol=1e-6)
 
 
 def test_gradient_after_a_forecast_has_the_training_input_size(tmp_path):

@@ -1,10 +1,17 @@
-"""Loss weights in models whose gradient for a sample differs between a shard and the batch."""
+"""Loss weights in models with padding, random numbers or statistics of the batch."""
 
+import runpy
+
+import numpy as np
 import pytest
+import torch
+from msgspec.structs import replace
 from pytorch.test_user_code import write_files
-from torch_jobs import compute_batch_gradient, load_task, prepare_job
+from torch_jobs import compute_batch_gradient, draw_indices, load_task, prepare_job
 
+from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 
 SOURCE = """
 import numpy as np, torch
@@ -37,18 +44,21 @@ def pad_samples(samples):
     sequences, *others = zip(*samples)
     return nn.utils.rnn.pad_sequence(sequences, batch_first=True), *map(torch.stack, others)
 
-def create_model(expression, kind):
+def create_model(expression, kind, is_declared):
     lengths = torch.randint(1, 9, [300]) if kind == "padded" else [2] * 300
     weights = 1 + 9.0 * (torch.arange(300) < 60)
     samples = [(torch.randn(n, 3), torch.rand(3), w) for n, w in zip(lengths, weights)]
-    return Training(Model(expression, kind), None, samples, collate_fn=pad_samples)
+    training = Training(Model(expression, kind), None, samples, collate_fn=pad_samples)
+    return training._replace(count_targets=lambda x, _: x[1]) if is_declared else training
 """
-KINDS = ["random", "padded", "batch_statistics"]
+KINDS = ["random", "padded"]
+REFUSAL = r'do not add up.*Training\.count_targets.*model\.loss_reduction = "shard_mean"'
 
 
-def prepare_loss(directory, expression, kind):
-    write_files(directory, {"model.py": SOURCE})
-    arguments = {"expression": expression, "kind": kind}
+def prepare_loss(directory, expression, kind, count=None, source=SOURCE):
+    write_files(directory, {"model.py": source})
+    expression = f"{expression}, {count}" if count else expression
+    arguments = {"expression": expression, "kind": kind, "is_declared": bool(count)}
     return prepare_job(directory, "create_model", arguments, file=directory / "model.py")
 
 
@@ -76,14 +86,16 @@ def test_weights_that_depend_on_the_batch_are_refused(tmp_path, expression, kind
         *(("(errors * w).sum() / w.sum()", kind) for kind in KINDS),
         *(("(errors * errors.detach().sigmoid()).mean()", kind) for kind in KINDS),
         *(("F.cross_entropy(x, labels, torch.tensor([1, 2, 7.0]))", kind) for kind in KINDS),
-        # The shards' errors are smaller than their batch's, as if by less padding.
-        ("((0.95 - ((z := x[:, 0] + 0.2 * len(x) - 2) < 0).float()) * z).mean()", "padded"),
+        *(("((0.95 - ((z := F.dropout(x) - y) < 0).float()) * z).mean()", x) for x in KINDS),
+        ("(errors * torch.distributions.Beta(1.0, 2.0).sample([len(x)])).mean()", "padded"),
+        ("(errors * (1 + torch.randint(5, [len(x)]))).mean()", "random"),
+        ("(errors * torch.bernoulli(y[:, 0])).mean()", "random"),
+        ("((z := errors[y[:, 0] > 0.3]) * torch.rand_like(z)).sum() / len(x)", "plain"),
+        ("(x + torch.randn_like(sequences.transpose(0, 1))[0] - y).square().mean()", "padded"),
         ("(errors * w * torch.rand_like(w)).mean()", "random"),
-        ("(errors * torch.lerp(w, w.flip(0), np.random.beta(1, 1))).mean()", "random"),
         ("(errors * int(torch.randint(1, 3, ()))).mean()", "random"),
         ("sum((x[i] - y[i]).square().mean() for i in range(len(x))) / len(x)", "padded"),
         ("checkpoint(torch.mul, errors, w, use_reentrant=False).mean()", "padded"),
-        ("((x - y) / model.average).square().mean()", "batch_statistics"),
         *(("(errors * (r := torch.rand_like(w))).sum() / r.sum()", kind) for kind in KINDS),
         *(("((x - y).square() * x.detach().softmax(1)).mean()", kind) for kind in KINDS),
         ("((z := (x - x.max().detach()).exp()) / z.sum(1, True) - y).square().mean()", "padded"),
@@ -91,7 +103,6 @@ def test_weights_that_depend_on_the_batch_are_refused(tmp_path, expression, kind
         ("errors[m].mean() if (m := torch.rand_like(w) < 0.2).sum() else 0 * x.sum()", "random"),
         ("sum((e * (r := torch.rand(3)) / r.sum()).mean() for e in errors) / len(x)", "padded"),
         ("(errors / sequences.shape[1]).mean()", "padded"),
-        ("(errors / sequences.any(2).float().sum(1).max()).mean()", "padded"),
         ("(errors * (r := torch.arange(sequences.shape[1]) + 1.0)[-1] / r.sum()).mean()", "padded"),
     ],
 )
@@ -145,19 +156,99 @@ def test_random_weights_that_are_normalized_after_the_trial_stop_the_job(tmp_pat
         compute_batch_gradient(spec, task, version=4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy's reductions are not recorded")
-def test_random_weights_that_numpy_normalizes_are_refused(tmp_path):
-    expression = "(errors * torch.tensor((r := np.random.rand(len(x))) / r.mean())).mean()"
-    try:
-        prepare_loss(tmp_path, expression, "random")
-    except InputError:
-        return
-    raise AssertionError("the job normalizes the weights of each shard by themselves")
+def test_dropout_mask_that_the_batch_normalizes_is_refused(tmp_path):
+    expression = "(errors * (r := 1 + F.dropout(torch.ones_like(w))) / r.mean()).mean()"
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_loss(tmp_path, expression, "plain")
 
 
-def test_selection_of_samples_by_rank_is_refused(tmp_path):
-    try:
-        prepare_loss(tmp_path, "(x - y).square().flatten().topk(len(x)).values.mean()", "padded")
-    except InputError:
-        return
-    raise AssertionError("the job selects the largest errors of each shard")
+@pytest.mark.parametrize(
+    ("expression", "kind"),
+    [
+        ("(x - y).square().flatten().topk(len(x)).values.mean()", "padded"),
+        ("errors[np.argsort(errors.tolist())[len(x) // 2 :]].sum() / len(x)", "padded"),
+        ("sum(sorted(errors)[len(x) // 2 :]) / len(x)", "random"),
+        ("(errors * (errors > np.median(errors.tolist()))).mean()", "padded"),
+        ("errors[labels.argsort()[len(x) // 2 :]].sum() / len(x)", "padded"),
+        ("model.layer(x[errors.topk(len(x) // 2).indices]).sum() / len(x)", "random"),
+        *(("F.cross_entropy(x @ y.T, torch.arange(len(x)))", kind) for kind in KINDS),
+        ("(errors * torch.bernoulli(y[:, 0] / y[:, 0].max())).mean()", "random"),
+        ("(errors * torch.lerp(w, w.flip(0), np.random.beta(1, 1))).mean()", "random"),
+        ("(errors / sequences.any(2).float().sum(1).max()).mean()", "padded"),
+        ("errors.mean()", "batch_statistics"),
+    ],
+)
+def test_loss_that_relates_samples_needs_a_declaration(tmp_path, expression, kind):
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_loss(tmp_path, expression, kind)
+    task = load_task(spec := prepare_loss(tmp_path, expression, kind, "len(x)"))
+    assert compute_batch_gradient(spec, task, version=4)[1].any()
+
+
+def assert_whole_batch_gradient(spec):
+    """Plain PyTorch gets the concatenation of the shards' random numbers."""
+    task, draws = load_task(spec), []
+    path = spec.config.model.factory.rpartition(":")[0]
+    with compute_reproducibly(derive_seed("factory", spec.config.seed), OperatorPolicy()):
+        reference = runpy.run_path(path)["create_model"](**spec.config.model.arguments)
+    samples = [reference.dataset[index] for index in draw_indices(spec, 2, 300)]
+    assert compute_batch_gradient(spec, task, version=4)[1].any()  # This step may be checked.
+    with pytest.MonkeyPatch.context() as patch:
+        for owner, name in [(np.random, "rand"), (torch, "randn_like")]:
+            function = getattr(owner, name)
+            patch.setattr(owner, name, lambda x, f=function: draws.append(f(x)) or draws[-1])
+        actual = compute_batch_gradient(spec, task, version=2)[1]
+        values = [np.asarray(item) for item in draws]
+        patch.setattr(np.random, "rand", lambda _: np.concatenate(values))
+        patch.setattr(torch, "randn_like", lambda _: torch.tensor(np.concatenate(values)))
+        outputs = reference.model(*reference.collate_fn(samples))
+    (outputs[0] if isinstance(outputs, tuple) else outputs).backward()
+    gradients = [x.grad if x.grad is not None else 0 * x for x in reference.model.parameters()]
+    expected = torch.cat([item.detach().flatten() for item in gradients])
+    np.testing.assert_allclose(actual, expected, rtol=1e-4, atol=1e-6)
+
+
+VMAP_ERRORS = "(z := torch.vmap(lambda a, b: (a - b).square().sum(-1))(x, y))"
+
+
+@pytest.mark.parametrize(
+    ("expression", "count"),
+    [
+        ("(errors * torch.tensor((r := np.random.rand(len(x))) / r.mean())).mean()", "r.sum()"),
+        ("(errors * torch.tensor((r := errors.detach().numpy()) / r.mean())).mean()", "r.sum()"),
+        (f"({VMAP_ERRORS} * len(x) * z.detach().softmax(0)).mean()", "z.exp().sum()"),
+        ("sum(z.sum() for z in (errors * w).split(2)) / w.sum()", "w.sum()"),
+    ],
+)
+def test_refused_weights_are_exact_with_their_declared_sum(tmp_path, expression, count):
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_loss(tmp_path, expression, "padded")
+    assert_whole_batch_gradient(prepare_loss(tmp_path, expression, "padded", count))
+
+
+def test_job_of_revision_6_does_not_compare_the_gradients_of_random_halves(tmp_path):
+    task = load_task(spec := replace(prepare_loss(tmp_path, "errors.mean()", "random"), revision=6))
+    task._training.model.expression = "(errors * torch.tensor(np.random.rand(len(x)))).mean()"
+    assert compute_batch_gradient(spec, task, version=4)[1].any()
+
+
+def prepare_collator(directory, expression, weights):
+    """The collate function replaces the samples' weights, w."""
+    old = "*map(torch.stack, others)"
+    source = SOURCE.replace(old, f"*(lambda y, w: (y, {weights}))({old})")
+    return prepare_loss(directory, expression, "padded", source=source)
+
+
+@pytest.mark.parametrize("weights", ["torch.rand_like(w) < 0.3", "np.random.rand(len(w)) < 0.3"])
+def test_collate_function_may_draw_a_mask(tmp_path, weights):
+    expression = "(errors * w).sum() / w.sum().clamp(min=1)"
+    spec = prepare_collator(tmp_path, expression, f"torch.as_tensor({weights})")
+    assert compute_batch_gradient(spec, load_task(spec), version=4)[1].any()
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_collator(tmp_path, f"({expression} + 1).sqrt()", f"torch.as_tensor({weights})")
+
+
+@pytest.mark.parametrize("weights", ["w / w.mean()", "(r := torch.rand_like(w)) / r.mean()"])
+def test_weights_that_the_collate_function_normalizes_are_refused(tmp_path, weights):
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_collator(tmp_path, "(errors * w).mean()", weights)

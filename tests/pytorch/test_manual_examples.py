@@ -34,6 +34,12 @@ PREAMBLES = {
         model = nn.Sequential(nn.Unflatten(0, (-1, 1)), nn.Linear(1, 1), nn.Flatten(0))
         loss = nn.MSELoss()
     """,
+    "count_targets": """
+        model = nn.Linear(2, 1)
+        dataset = [
+            {"input": torch.randn(2), "y": torch.ones(1), "weight": torch.rand(1)} for _ in range(9)
+        ]
+    """,
     "CosineAnnealingLR": """
         model, loss = nn.Sequential(), nn.MSELoss()
         model.body, model.head = nn.Linear(2, 4), nn.Linear(4, 1)

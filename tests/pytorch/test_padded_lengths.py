@@ -3,6 +3,8 @@
 import pytest
 from torch_jobs import compute_batch_gradient, load_task, prepare_job
 
+from gradcode.errors import InputError
+
 SOURCE = """
 import torch
 from torch import nn
@@ -56,23 +58,37 @@ def test_model_may_depend_on_the_padded_length(tmp_path, expression):
         assert compute_batch_gradient(spec, task, version=version)[1].any()
 
 
-@pytest.mark.parametrize(
-    "inputs",
-    ["(x - x.mean((0, 1))) / x.std((0, 1))", "x.masked_fill(torch.rand_like(x) < 0.1, x.mean())"],
-)
-def test_statistic_that_enters_a_layer_is_no_loss_weight(tmp_path, inputs):
-    source = SOURCE.replace("EXPRESSION", "scores.mean(1)").replace(
-        "sequences.mT", f"(lambda x: {inputs})(sequences).mT"
-    )
-    loss = "lambda x, y: nn.functional.gaussian_nll_loss(x, y, x.exp())"
-    (file := tmp_path / "model.py").write_text(source.replace("nn.MSELoss()", loss))
+def test_sequences_may_be_padded_along_the_first_axis(tmp_path):
+    source = SOURCE.replace("EXPRESSION", "scores.mean(1)").replace(", batch_first=True", "")
+    (file := tmp_path / "model.py").write_text(source.replace("s.mT)", "s.permute(1, 2, 0))"))
     task = load_task(spec := prepare_job(tmp_path, "create_model", file=file))
     assert compute_batch_gradient(spec, task, version=4)[1].any()
 
 
-def test_equally_padded_halves_do_not_stop_a_model_with_batch_statistics(tmp_path):
-    source = SOURCE.replace("EXPRESSION", "(scores - scores.mean(0)).mean(1)")
-    (file := tmp_path / "model.py").write_text(source.replace("int(n)", "min(int(n), 50)"))
+@pytest.mark.parametrize(
+    "inputs",
+    [
+        "(x - x.mean((0, 1))) / x.std((0, 1))",
+        "x.masked_fill(torch.rand_like(x) < 0.1, x.mean())",
+        "x - x.mean(0)",
+    ],
+)
+def test_statistic_of_the_batch_needs_a_declaration(tmp_path, inputs):
+    source = SOURCE.replace("EXPRESSION", "scores.mean(1)").replace(
+        "sequences.mT", f"(lambda x: {inputs})(sequences).mT"
+    )
+    (file := tmp_path / "model.py").write_text(source)
+    with pytest.raises(InputError, match="count_targets"):
+        prepare_job(tmp_path, "create_model", file=file)
+    spec = prepare_job(tmp_path, "create_model", file=file, loss_reduction="shard_mean")
+    assert compute_batch_gradient(spec, load_task(spec), version=4)[1].any()
+
+
+def test_batch_normalization_without_running_statistics_needs_no_declaration(tmp_path):
+    layer = "nn.Conv1d(2, 16, 3, padding=1)"
+    source = SOURCE.replace("EXPRESSION", "scores.mean(1)").replace(
+        layer, f"nn.Sequential({layer}, nn.BatchNorm1d(16, track_running_stats=False))"
+    )
+    (file := tmp_path / "model.py").write_text(source)
     task = load_task(spec := prepare_job(tmp_path, "create_model", file=file))
-    for version in (4, 8, 16):
-        assert compute_batch_gradient(spec, task, version=version)[1].any()
+    assert compute_batch_gradient(spec, task, version=4)[1].any()

@@ -1,11 +1,11 @@
-"""Rankings of the samples in models whose shards' gradients cannot be compared with a batch's."""
+"""Rankings of the samples in models with padding or random numbers."""
 
 import pytest
+from pytorch.test_loss_weights import REFUSAL, assert_whole_batch_gradient
 from pytorch.test_user_code import write_files
 from torch_jobs import compute_batch_gradient, load_task, prepare_job
 
 from gradcode.errors import InputError
-from gradcode.tasks.pytorch.batch_statistics import Ranking, select_sample_rankings
 
 SOURCE = """
 import torch
@@ -28,17 +28,18 @@ class Model(nn.Module):
         names = {"x": x, "y": y, "errors": (x - y).square().sum(1), "n": len(x), "model": self}
         names |= {"tokens": tokens, "lengths": lengths, "pack": pack_padded_sequence}
         exec(self.statements, names := names | {"torch": torch, "F": nn.functional})
-        return names["loss"]
+        return names["loss"], names.get("count")
 
 def pad_samples(samples):
     sequences, targets = zip(*samples)
     lengths = torch.tensor([len(item) for item in sequences])
     return pad_sequence(sequences, batch_first=True), torch.stack(targets), lengths
 
-def create_model(statements, kind):
+def create_model(statements, kind, is_declared):
     lengths = torch.randint(2, 9, [300]) if kind == "padded" else [4] * 300
     samples = [(torch.randn(length, 3), torch.rand(3)) for length in lengths]
-    return Training(Model(statements, kind), None, samples, collate_fn=pad_samples)
+    training = Training(Model(statements, kind), None, samples, collate_fn=pad_samples)
+    return training._replace(count_targets=lambda x, _: x[1]) if is_declared else training
 """
 KINDS = ["random", "padded"]
 SELECTIONS = {
@@ -77,21 +78,8 @@ loss = (states + x[order] - y[order]).square().mean()
 states = model.gru(pack(tokens, lengths, batch_first=True, enforce_sorted=False))[1][0]
 loss = (states + x - y).square().mean()
 """,
-    "relative_lengths": """
-order = (lengths / 10).argsort(descending=True)
-loss = (model.head(x[order]) * torch.rand_like(x) - y[order]).square().mean()
-""",
     "sorted_quantiles": "loss = (x.sort(-1).values - y).abs().mean()",
     "sorted_quantiles_first": "loss = (x.T.sort(0).values - y.T).abs().mean()",
-    "mixup": """
-order = torch.rand(n).argsort()
-loss = (model.head(x.lerp(x[order], 0.3)) - y.lerp(y[order], 0.3)).square().mean()
-""",
-    "output_mixup": """
-order = torch.randn(n).argsort()
-loss = (x.lerp(x[order], 0.3) - y.lerp(y[order], 0.3)).square().mean()
-""",
-    "random_subset": "loss = (x - y).square().flatten()[torch.rand(3 * n).topk(n)[1]].mean()",
     "largest_errors_of_a_sample": "loss = (x - y).square().topk(2, 1).values.mean()",
     "pooling_over_time": "loss = (tokens.topk(2, dim=1).values.mean(1) - y).square().mean()",
     "loop_over_samples": """
@@ -101,9 +89,6 @@ loss = sum(item[:length].flatten().topk(2)[0].mean() for item, length in zip(tok
 loss = errors.mean() + tokens[y[:, 0] > 0.92].square().topk(2, dim=1)[0].sum() / n
 """,
     "complete_sort": "loss = errors.sort().values.mean()",
-    "input_quantile": """
-loss = (model.head(x / y.flatten().sort().values[-2:].mean()) - y).square().mean()
-""",
     "segment_offsets": """
 keys = (x.detach().sigmoid() + torch.arange(n)[:, None]).flatten()
 loss = (x - y).flatten()[keys.argsort()[2::3]].square().mean()
@@ -118,11 +103,30 @@ distances = (flat[:, None] - y.flatten()).square() + 1e6 * (samples[:, None] != 
 loss = distances.topk(1, largest=False).values.mean()
 """,
 }
+# The model relates samples, or gives a sample other random numbers than in the whole batch.
+DECLARED_RANKINGS = {
+    "relative_lengths": """
+order = (lengths / 10).argsort(descending=True)
+loss = (model.head(x[order]) * torch.rand_like(x) - y[order]).square().mean()
+""",
+    "mixup": """
+order = torch.rand(n).argsort()
+loss = (model.head(x.lerp(x[order], 0.3)) - y.lerp(y[order], 0.3)).square().mean()
+""",
+    "output_mixup": """
+order = torch.randn(n).argsort()
+loss = (x.lerp(x[order], 0.3) - y.lerp(y[order], 0.3)).square().mean()
+""",
+    "random_subset": "loss = (x - y).square().flatten()[torch.rand(3 * n).topk(n)[1]].mean()",
+    "input_quantile": """
+loss = (model.head(x / y.flatten().sort().values[-2:].mean()) - y).square().mean()
+""",
+}
 
 
 def prepare_loss(directory, statements, kind, **options):
     write_files(directory, {"model.py": SOURCE})
-    arguments = {"statements": statements, "kind": kind}
+    arguments = {"statements": statements, "kind": kind, "is_declared": "count =" in statements}
     return prepare_job(directory, "create_model", arguments, file=directory / "model.py", **options)
 
 
@@ -133,9 +137,12 @@ def test_ranking_of_the_samples_in_the_loss_is_refused(tmp_path, name, kind):
         prepare_loss(tmp_path, SELECTIONS[name], kind)
 
 
-def test_ranking_of_a_padded_axis_may_occur_in_only_one_shard():
-    tables = [{"site": [Ranking(3, length, None)]} for length in (8, 5)]
-    assert select_sample_rankings([*tables, {}], 0.5) == {}
+@pytest.mark.parametrize("name", DECLARED_RANKINGS)
+def test_ranking_in_the_model_needs_a_declaration(tmp_path, name):
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_loss(tmp_path, DECLARED_RANKINGS[name], "padded")
+    spec = prepare_loss(tmp_path, f"{DECLARED_RANKINGS[name]}\ncount = n", "padded")
+    assert compute_batch_gradient(spec, load_task(spec), version=4)[1].any()
 
 
 def test_shard_mean_accepts_a_ranking_of_the_samples(tmp_path):
@@ -183,7 +190,7 @@ def test_function_transform_of_reordered_samples_is_accepted(tmp_path, name):
 order = (lengths / 10).argsort(descending=True)
 x, y = x[order], y[order]
 {TRANSFORMS[name]}
-loss = ((x + slopes) * torch.rand_like(x) - y).square().mean()
+loss = (x + slopes - y).square().mean()
 """
     task = load_task(spec := prepare_loss(tmp_path, statements, "padded"))
     assert compute_batch_gradient(spec, task, version=4)[1].any()
@@ -201,27 +208,18 @@ def test_weighted_mean_with_vmap_is_accepted(tmp_path):
     assert compute_batch_gradient(spec, task, version=4)[1].any()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recorded pass is skipped")
-def test_normalized_weights_with_vmap_are_refused(tmp_path):
+def test_normalized_weights_with_vmap_are_exact_only_with_a_declaration(tmp_path):
     statements = f"{VMAP_ERRORS}loss = (n * errors.detach().softmax(0) * errors).mean()"
-    with pytest.raises(InputError, match="do not add up"):
+    with pytest.raises(InputError, match=REFUSAL):
         prepare_loss(tmp_path, statements, "padded")
+    spec = prepare_loss(tmp_path, f"{statements}; count = errors.exp().sum()", "padded")
+    assert_whole_batch_gradient(spec)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recorded pass is skipped")
-def test_normalized_weights_after_a_reduction_within_vmap_are_refused(tmp_path):
-    statements = """
-errors = torch.vmap(lambda output, target: (output - target).square().sum(-1))(x, y)
-loss = (n * errors.detach().softmax(0) * errors).mean()
-"""
-    with pytest.raises(InputError, match="do not add up"):
-        prepare_loss(tmp_path, statements, "padded")
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the keys are not sample-major")
-def test_ranking_within_each_sample_may_have_transposed_keys(tmp_path):
+@pytest.mark.parametrize("declaration", ["", "count = n"])
+def test_ranking_within_each_sample_may_have_transposed_keys(tmp_path, declaration):
     statements = """
 values, order = x.T.flatten().sort()
 loss = (values[(order % n).argsort(stable=True)[2::3]] - y[:, 0]).square().mean()
 """
-    prepare_loss(tmp_path, statements, "padded")
+    assert_whole_batch_gradient(prepare_loss(tmp_path, statements + declaration, "padded"))

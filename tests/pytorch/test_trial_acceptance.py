@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from pytorch.test_loss_weights import prepare_loss
+from pytorch.test_loss_weights import assert_whole_batch_gradient, prepare_loss
 from torch_jobs import compute_batch_gradient, load_task
 
 from gradcode.errors import InputError
@@ -10,9 +10,7 @@ from gradcode.errors import InputError
 TIME_STEPS = "sum((model.layer(z) * z).square().sum() for z in sequences.unbind(1))"
 STEP_MEANS = "sum((model.layer(z) * z).square().sum(1).mean() for z in sequences.unbind(1))"
 CHUNKS = "sum(z.sum() for z in (errors * w).split(2))"
-# The trial's noise is constant, so its deviation is 0.
 NOISY_ERRORS = "(x + (z := torch.randn_like(x)) / z.std(1, keepdim=True) - y).square()"
-OPEN_CASE = pytest.mark.xfail(strict=True, raises=InputError, reason="no comparable gradients")
 
 
 @pytest.mark.parametrize(
@@ -24,9 +22,6 @@ OPEN_CASE = pytest.mark.xfail(strict=True, raises=InputError, reason="no compara
             "padded",
         ),
         (f"{CHUNKS} / w.sum()", "(errors * w).sum() / w.sum()", "plain"),
-        pytest.param(
-            f"{CHUNKS} / w.sum()", "(errors * w).sum() / w.sum()", "padded", marks=OPEN_CASE
-        ),
     ],
 )
 def test_varying_number_of_terms_may_share_a_count(tmp_path, expression, expected_expression, kind):
@@ -47,19 +42,18 @@ def test_loop_that_is_divided_by_the_padded_length_is_refused(tmp_path, factor):
         prepare_loss(tmp_path, f"{STEP_MEANS} {factor}", "padded")
 
 
-def test_in_batch_negatives_without_a_finite_comparison_are_refused(tmp_path):
+def test_in_batch_negatives_with_noise_are_refused(tmp_path):
     logits = "(x + (z := torch.randn_like(x)) / z.std(1, keepdim=True)) @ x.T"
     with pytest.raises(InputError, match="do not add up"):
         prepare_loss(tmp_path, f"F.cross_entropy({logits}, torch.arange(len(x)))", "plain")
 
 
-@OPEN_CASE
-def test_mean_may_have_no_finite_gradient_in_the_comparisons(tmp_path):
-    spec = prepare_loss(tmp_path, f"{NOISY_ERRORS}.mean()", "plain")
-    assert np.isfinite(compute_batch_gradient(spec, load_task(spec), version=4)[1]).all()
+@pytest.mark.parametrize("count", [None, "len(x)"])
+def test_mean_may_divide_by_the_deviation_of_its_noise(tmp_path, count):
+    assert_whole_batch_gradient(prepare_loss(tmp_path, f"{NOISY_ERRORS}.mean()", "plain", count))
 
 
 @pytest.mark.parametrize("reduction", ["mean().sqrt()", "sum()", "sum() / (w.sum() + 1)"])
-def test_other_loss_without_a_finite_gradient_is_refused(tmp_path, reduction):
+def test_other_loss_with_noise_is_refused(tmp_path, reduction):
     with pytest.raises(InputError, match="do not add up"):
         prepare_loss(tmp_path, f"{NOISY_ERRORS}.{reduction}", "plain")

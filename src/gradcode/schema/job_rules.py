@@ -77,6 +77,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     keeps_frozen_modes: bool = True  # Also if the factory's whole model is in evaluation mode.
     scales_after_hooks: bool = True  # A parameter's hook gets the gradient of the shard's loss.
     scales_flat_gradient: bool = True  # Otherwise the backward pass starts from a scaled loss.
+    aligns_shards: bool = True  # So the halves of a padded or random shard are compared too.
     checks_library_models: bool = True  # Refuses an option of a library that changes the forecast.
 
     # Storage.
@@ -91,6 +92,7 @@ _RULES[6] = replace(  # Release 0.4.1.
     _RULES[7],
     pools_series=False,
     scales_flat_gradient=False,
+    aligns_shards=False,
 )
 _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],

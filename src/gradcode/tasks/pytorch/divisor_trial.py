@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from gradcode.errors import InputError, find_store_error
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.pytorch.batches import WHOLE_BATCH, BatchSource, PartCollator
+from gradcode.tasks.pytorch.batches import BatchSource, PartCollator
 from gradcode.tasks.pytorch.divisor import (
     DECLARATION_ADVICE,
     SeveralDivisorsError,
@@ -32,6 +32,7 @@ from gradcode.tasks.pytorch.shard_comparison import (
     Part,
     ShardComparison,
     SplitBatch,
+    list_differing_keys,
     list_penalties,
 )
 
@@ -79,40 +80,19 @@ def _have_equal_counts(
     return isclose(actual, expected, rel_tol=MAX_RELATIVE_ERROR, abs_tol=MAX_RELATIVE_ERROR)
 
 
-def _has_additive_structure(
-    comparison: ShardComparison, batches: list[SplitBatch], penalties: Penalties
-) -> bool:
-    """Return whether the shards' counts add up, and no other term depends on the samples."""
-
-    def has_constant_count(batch: SplitBatch) -> bool:
-        values = batch.collate_part(WHOLE_BATCH, 1)
-        reseeded = comparison.read_part(values, batch.whole.sample_count, 1)
-        return _have_equal_counts([reseeded], batch.whole, penalties)
-
-    has_additive_counts = all(_have_equal_counts(x.shards, x.whole, penalties) for x in batches)
-    if not has_additive_counts and all(map(has_constant_count, batches)):
-        return False  # Only random counts need not add up.
-    gradients = [
-        comparison.compute_term_gradient(x.whole, lambda t: not (t.has_count or t.has_zero_factor))
-        for x in batches[:2]
-    ]
-    return comparison.are_gradients_close(gradients[0], gradients[-1])
-
-
-def _is_inconclusive(comparison: ShardComparison, batches: list[SplitBatch]) -> bool:
-    """Return whether a sample's own loss differs between a shard and the whole batch."""
-
-    def depends_on_seed(batch: SplitBatch) -> bool:
-        reseeded = batch.whole._replace(values=batch.collate_part(WHOLE_BATCH, 1))
-        actual = np.nan_to_num(comparison.compute_gradient(reseeded, 1))
-        expected = np.nan_to_num(comparison.compute_gradient(batch.whole))
-        return not comparison.are_gradients_close(actual, expected)
-
-    return (
-        comparison.has_batch_statistics
-        or any(batch.is_padded for batch in batches)
-        or any(batch.is_random and depends_on_seed(batch) for batch in batches)
-    )
+def _check_alignment(
+    comparison: ShardComparison, batch: SplitBatch, structure: LossStructure
+) -> SplitBatch:
+    """Remove the aligned shards of batch if they would hide another count or another weight."""
+    if batch.aligned_shards is None:
+        return batch
+    if not batch.has_random_collation:
+        is_valid = _have_equal_counts(batch.shards, batch.whole, structure.penalties)
+        return batch if is_valid else batch._replace(aligned_shards=None)
+    if any(list_differing_keys(shard, batch.whole, structure) for shard in batch.shards):
+        return batch._replace(aligned_shards=None)
+    # Only the counts of the aligned shards can add up.
+    return batch._replace(shards=[*map(comparison.read_part, batch.aligned_shards)])
 
 
 def _add_checked_keys(
@@ -169,10 +149,12 @@ def _split_batches(
 
 
 def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) -> LossStructure:
+    """Return the structure under which the gradients are equal. Modifies batches."""
     parts = [part for batch in batches for part in batch.parts]
     penalties = list_penalties(parts)
     by_counts = LossStructure(_derive_ratios(parts, penalties), penalties)
     by_samples = LossStructure(None, penalties)
+    batches[:] = [_check_alignment(comparison, batch, by_counts) for batch in batches]
     part_terms = [(list_counted_terms(x.terms, penalties), x.sample_count) for x in parts]
     conflicts = [x for x in part_terms if not (by_counts.per_sample or has_one_count(x[0]))]
     has_mean_per_sample = all(terms and not len(terms) % count for terms, count in part_terms)
@@ -189,8 +171,7 @@ def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) ->
 
     # Where no batch has a target, all gradients are zero, and only the counts show max(count, 1).
     has_additive_counts = all(_have_equal_counts(x.shards, x.whole, penalties) for x in batches)
-    # A loop may add any number of terms that share one count. Only equal gradients then show that
-    # no factor depends on that number, so an inconclusive trial needs has_additive_counts.
+    # A loop may add any number of terms that share one count.
     has_shared_count = all(_have_equal_counts(x.shards, x.whole, penalties, 1) for x in batches)
     is_countable = not conflicts and (
         has_additive_counts or has_shared_count or bool(by_counts.per_sample)
@@ -203,15 +184,6 @@ def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) ->
             return by_samples
     if has_several_divisors:
         raise SeveralDivisorsError(describe_several_divisors(*conflicts[0]))
-    is_inconclusive = _is_inconclusive(comparison, batches) or (
-        not has_additive_counts and any(batch.is_random for batch in batches)
-    )
-    if is_inconclusive and _has_additive_structure(comparison, batches, penalties):
-        structure = by_samples if has_mean_per_sample else by_counts
-        checks = comparison.has_batch_dependent_weights, comparison.has_normalized_weights
-        has_dependent_weights = any(check(x, structure) for check in checks for x in batches)
-        if not (has_dependent_weights or any(map(comparison.has_ranked_samples, batches))):
-            return _add_checked_keys(comparison, parts, replace(structure, is_comparable=False))
     raise InputError(NOT_ADDITIVE_MESSAGE)
 
 
@@ -225,19 +197,17 @@ def derive_loss_structure(
     policy: OperatorPolicy,
 ) -> LossStructure:
     """Return the argument of prepare_divisor with which the shards add up, or raise InputError."""
-    comparison = ShardComparison(runner, layout, weights, 0, policy)
+    # The first pass initializes state from its batch, but a job takes that state from weights.
+    arguments = runner, weights, int(bool(layout.initialized)), policy
+    comparison = ShardComparison(*arguments)
     batches = _split_batches(comparison, source, rare_indices, policy)
     structure = _select_structure(comparison, batches)
-    # A dropout mask near the loss is a weight too, but only varies in a pass with noise.
-    noisy_passes = ShardComparison(runner, layout, weights, 0, policy, keeps_noise=True)
-    parts = [noisy_passes.read_part(x.whole.values, x.whole.sample_count) for x in batches]
+    # A dropout mask near the loss is a weight too, but the comparison has made it constant.
+    comparison = ShardComparison(*arguments, keeps_dropout=True)
+    parts = [comparison.read_part(batch.whole) for batch in batches]
     for batch, part in zip(batches, parts, strict=True):
-        # The comparison of gradients has replaced Gaussian noise and dropout masks by constants.
-        if (
-            has_changed_weights(batch.whole.loss_weights, part.loss_weights, includes_scalars=True)
-            and noisy_passes.has_normalized_weights(batch, structure)
-            and not comparison.has_normalized_weights(batch, structure)
-        ):
+        has_masks = has_changed_weights(batch.whole.loss_weights, part.loss_weights)
+        if has_masks and comparison.compare_shards(batch, structure) is False:
             raise InputError(NOT_ADDITIVE_MESSAGE)
     varied_keys = {key for part in parts for key in list_varied_keys(part.loss_weights)}
     return replace(structure, varied_keys=tuple(sorted(varied_keys)))

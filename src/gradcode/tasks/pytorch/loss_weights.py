@@ -1,7 +1,7 @@
 """Reads the weights of a loss's elements from its autograd graph (journal/design/loss-divisor.md).
 
-A weight is an operand without a gradient. Unlike a gradient, one that the data alone determines can
-be compared between a batch and its shards, whatever noise or padding the model has.
+A weight is an operand without a gradient. One that differs between a shard and its batch starts a
+comparison of their gradients.
 """
 
 from collections.abc import Iterator, Sequence
@@ -44,12 +44,10 @@ def _read_operand(node: Any, name: str) -> np.ndarray | None:
     return value.double().numpy(force=True).copy() if value.dim() else read_saved_value(value)
 
 
-def _iterate_node_weights(node: Any, includes_trained: bool) -> Iterator[np.ndarray | None]:
+def _iterate_node_weights(node: Any) -> Iterator[np.ndarray | None]:
     kind, parents = get_node_kind(node), [edge[0] for edge in node.next_functions]
     if kind in ("Mul", "Div") and not (len(parents) == 2 and all(parents)):
         yield _read_operand(node, "other" if parents[0] else "self")
-    elif kind in ("Mul", "Div") and includes_trained:
-        yield from (_read_operand(node, name) for name in ("self", "other"))
     elif kind.startswith("NllLoss") and (weights := _read_operand(node, "weight")) is not None:
         if (targets := _read_operand(node, "target")) is None:
             yield None
@@ -63,20 +61,15 @@ def _iterate_node_weights(node: Any, includes_trained: bool) -> Iterator[np.ndar
 
 
 @np.errstate(all="ignore")
-def read_loss_weights(terms: Sequence[LossTerm], includes_trained: bool = False) -> WeightTable:
-    """Return the weights of identified terms. Call this before the backward pass.
-
-    includes_trained adds the operands of products and quotients in which both have a gradient.
-    """
+def read_loss_weights(terms: Sequence[LossTerm]) -> WeightTable:
+    """Return the weights of identified terms. Call this before the backward pass."""
     table: WeightTable = {}
     for term in terms:
         nodes = [term.edge[0]]
         for node in nodes:
             if get_node_kind(node) in TRAVERSED_KINDS and len(nodes) < SHAPE_NODE_COUNT:
                 nodes += [edge[0] for edge in node.next_functions if edge[0] is not None]
-        operands = [
-            item for node in nodes for item in _iterate_node_weights(node, includes_trained)
-        ]
+        operands = [item for node in nodes for item in _iterate_node_weights(node)]
         for index, values in enumerate([np.array(term.scale), *operands]):
             key = f"{term.operator_digest}@{index}"
             table.setdefault(key, []).append(values if values is None else np.nan_to_num(values))
@@ -95,24 +88,14 @@ def list_varied_keys(table: WeightTable) -> set[str]:
     }
 
 
-def has_unit_weights(table: WeightTable) -> bool:
-    return all(x is None or (x == 1).all() for operands in table.values() for x in operands)
-
-
-def are_weights_equal(first: WeightTable, second: WeightTable, key: str) -> bool:
-    operands: list[Any] = [table.get(key, []) for table in (first, second)]
-    return len(operands[0]) == len(operands[1]) and all(map(np.array_equal, *operands))
-
-
 @np.errstate(all="ignore")
-def has_changed_weights(first: WeightTable, second: WeightTable, includes_scalars: bool) -> bool:
+def has_changed_weights(first: WeightTable, second: WeightTable) -> bool:
     """Return whether two passes with the same samples and the same graph have other weights."""
     return any(
         not np.allclose(old, new, WEIGHT_TOLERANCE, 0)
         for key in first.keys() & second.keys()
         for old, new in zip(first[key], second[key], strict=False)
         if old is not None and new is not None and old.shape == new.shape
-        if old.ndim or includes_scalars
     )
 
 

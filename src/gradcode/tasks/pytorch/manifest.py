@@ -69,7 +69,7 @@ class LossStructure(Struct, frozen=True):
     penalties: tuple[str, ...]  # The shape_digest of each term that does not depend on the samples.
     checked_keys: tuple[str, ...] = ()  # A shard with another term is compared with its halves.
     varied_keys: tuple[str, ...] = ()  # So is one in which other weights differ between samples.
-    is_comparable: bool = True  # False if padding or noise has excused unequal gradients.
+    is_comparable: bool = True  # False if revision 6 has excused unequal gradients.
 
 
 class FileVersion(Struct, frozen=True, array_like=True):

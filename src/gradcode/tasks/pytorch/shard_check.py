@@ -60,8 +60,8 @@ class ShardChecker:
         self, weights: FloatArray, batch: Batch, gradient: FloatArray
     ) -> tuple[float, GradientMetadata]:
         """Like PassRunner.compute_gradient. Raise InputError if the shards do not add up."""
-        structure, layout = self.manifest.loss_structure, self.manifest.layout
-        assert structure is not None and layout is not None
+        structure = self.manifest.loss_structure
+        assert structure is not None
         run_pass = partial(self._run_pass, weights, batch, gradient)
         is_scheduled = self.spec.is_checked_version(batch.step_count + 1)
         result = None
@@ -69,16 +69,16 @@ class ShardChecker:
             result = run_pass(structure)
         has_new_weights = result is not None and result[2].has_unchecked_weights
         if result is None or result[2].unchecked_terms or is_scheduled or has_new_weights:
-            comparison = ShardComparison(
-                self.runner, layout, weights, batch.step_count, self.policy
-            )
+            comparison = ShardComparison(self.runner, weights, batch.step_count, self.policy)
             halves = self._split_shard(comparison, batch, has_new_weights)
             penalties = set(list_penalties(halves.parts) if halves else ())
             if result is None or not penalties <= set(structure.penalties):
                 structure = replace(structure, penalties=(*structure.penalties, *penalties))
                 result = run_pass(structure)
             if halves is not None:
-                self.call_job_code(_check_halves, comparison, halves, structure, is_scheduled)
+                is_comparable = self._is_comparable(comparison, halves, batch.step_count)
+                arguments = comparison, halves, structure, is_scheduled, is_comparable
+                self.call_job_code(_check_halves, *arguments)
             elif not _are_counted(result[2].unchecked_terms, structure):
                 raise InputError(
                     "the loss has a term that the trial did not show to add up over shards, and "
@@ -92,6 +92,21 @@ class ShardChecker:
                 loss, metadata, _ = run_pass(structure, missing_count)
                 metadata = metadata._replace(min_divisor=limit)
         return loss, metadata
+
+    def _is_comparable(
+        self, comparison: ShardComparison, halves: SplitBatch, step_count: int
+    ) -> bool:
+        """Return whether unequal gradients show that the loss is not the one of the trial."""
+        structure, layout = self.manifest.loss_structure, self.manifest.layout
+        assert structure is not None and layout is not None
+        if self.spec.rules.aligns_shards:
+            return bool(step_count or not layout.initialized)
+        has_batch_statistics = len(layout.averages) > 2 * len(comparison.batch_norms) or not all(
+            module.track_running_stats for module in comparison.batch_norms
+        )
+        return structure.is_comparable and not (
+            halves.is_random or halves.is_padded or has_batch_statistics
+        )
 
     def _run_pass(
         self,
@@ -152,7 +167,11 @@ def _are_counted(terms: Sequence[LossTerm], structure: LossStructure) -> bool:
 
 
 def _check_halves(
-    comparison: ShardComparison, batch: SplitBatch, structure: LossStructure, is_scheduled: bool
+    comparison: ShardComparison,
+    batch: SplitBatch,
+    structure: LossStructure,
+    is_scheduled: bool,
+    is_comparable: bool,
 ) -> None:
     """Raise InputError if the halves do not add up, or if nothing shows that a new term does."""
     terms = list_unchecked_terms(batch.whole.terms, structure)
@@ -160,28 +179,16 @@ def _check_halves(
     keys = [
         index_terms(list_sample_terms(x.terms, structure.penalties)).keys() for x in batch.parts
     ]
-    is_comparable = structure.is_comparable and not (
-        batch.is_random or batch.is_padded or comparison.has_batch_statistics
-    )
-    if is_scheduled:  # The gradients of a comparable batch are compared in any case.
-        needs_statistics = not is_comparable
-    else:
-        needs_statistics = any(list_differing_keys(x, batch.whole, structure) for x in batch.shards)
-    has_dependent_weights = (
-        comparison.has_batch_dependent_weights(batch, structure)
-        or (needs_statistics and comparison.has_normalized_weights(batch, structure))
-        or (is_scheduled and not is_comparable and comparison.has_ranked_samples(batch))
-    )
+    has_other_weights = any(list_differing_keys(x, batch.whole, structure) for x in batch.shards)
     has_known_terms = not terms or (are_counted and keys[0] == keys[1] == keys[2])
-    if has_known_terms and not (is_scheduled or has_dependent_weights):
+    if has_known_terms and not (is_scheduled or has_other_weights):
         return
     if is_scheduled and comparison.depends_on_metric_state(batch):
         raise InputError(
             "the loss depends on earlier updates of a torchmetrics object, which are not carried "
             "between steps; use its functional form, or keep the state in a persistent buffer"
         )
-    is_conclusive = has_dependent_weights or is_comparable
-    if not is_conclusive and (are_counted or not comparison.has_term_gradient(batch.whole, terms)):
+    if not is_comparable and (are_counted or not comparison.has_term_gradient(batch.whole, terms)):
         return
     tolerance = MAX_RELATIVE_ERROR if are_counted else STRICT_RELATIVE_ERROR
     if comparison.compare_shards(batch, structure, tolerance) is False:
