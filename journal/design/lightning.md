@@ -23,12 +23,17 @@ A hook that only logs must keep working, and one that changes the weights must n
 | Option | Why not |
 | --- | --- |
 | Call the hooks on the nodes | A shard has no epoch, and no gradient of the whole batch. |
-| Refuse every override | Most modules log in `on_validation_epoch_end`. |
+| Refuse every override, with no way out | Most modules log in `on_validation_epoch_end`. |
+| Read the hook's source (0.4.1) | 597 lines followed aliases through the user's functions and classified other libraries' functions by name. Six bug reports followed, of both kinds, and two could not be fixed: a forward pass that estimates running statistics reads like one that logs. |
 | Call them at the submission, and compare the state | A hook that saves a checkpoint would overwrite the user's file, and one that reads a logger would raise. A branch on a late epoch would be missed. |
 
-So the submission reads the hook's source, and that of the user's functions that it calls. On the module, its arguments
-and what derives from them, it allows only listed methods, and assignments to attributes that no step reads. Whatever it
-allows still gets the warning. Deleting a wrongly refused hook changes nothing, since no job calls it.
+So the user declares it: an override exits 2 unless `model.ignored_hooks` lists it, and the message has the complete line for the job
+file. The two forecasting libraries' own hooks are listed by name in their adapters, so a hook that a later release adds is refused.
+Hooks that `Trainer.fit` never calls need no entry. A test records the calls of a real `Trainer.fit`, and checks that each is run or refused.
+
+The same list settles a warm start. Nodes run `on_fit_start` and `on_train_start` before they have the weights. Giving them the weights
+first would also need those in every export, for `predict`. A comparison of two first gradients missed a copy that only a first
+call makes, or only a later step reads.
 
 ## State for reporting
 

@@ -28,14 +28,41 @@ trial has not seen. The outcome is a function of the weights and the batch, so t
 | A penalty | A term whose nearest 24 nodes have equal shapes in batches of different sizes. |
 | A penalty in a step whose count is below its limit | The first shard runs other shards' forward passes until it knows the missing count, and adds that to its weight. |
 | A difference at a kink or at an exact fit | Rounding decides it. It counts only if it persists at two perturbations of the parameters by 0.1%. |
-| Dropout, Gaussian noise, batch normalization | The trial makes the first two constant and uses running statistics, so a Dice term beside them is still refused. |
-| Other randomness, padding, own batch statistics | Unequal gradients prove nothing. The counts must add up, and terms without a count must not depend on the samples. A shard's loss weights must be among those of its batch. |
-| A loss weight | An operand without a gradient among a term's nearest 24 elementwise nodes and reductions. It is compared only if it is equal under eight other seeds and perturbed model weights, and only confirms a failed comparison of gradients. |
-| Padding | Only a shard that is padded like its batch has its weights compared, since a factor may depend on the padded length. |
-| A weight that is random or comes from the model | A shard repeats its pass with the batch's result of each reduction over the samples. Such a reduction has equal output shapes and other input shapes in all shards. It is refused if that changes a weight and the gradient, but no carried state and no input of a layer. An element of a sorted tensor counts as a reduction. |
-| A ranking across samples | A `topk`, `sort` or `argsort` has as many rows in a shard as in its batch, but shorter ones. The batch repeats its pass with its last shard's keys above all others, and then below. It is refused if both change the gradient, but no carried state and no input of a layer. The order within a sample stays, so a sort by segments passes. Keys that are whole numbers, or depend on the seed but not on the parameters, are exempt. |
+| Dropout, batch normalization | The trial makes the masks constant and uses running statistics, so a Dice term beside them is still refused. If a mask is a loss weight, it also compares with real masks. |
+| Other random tensors | A shard gets its rows of the tensor that the batch drew in the same call, if the distribution's parameters are equal. |
+| Padding, a random `collate_fn` | If the collated shards differ, slices of the collated batch are compared. The collated shards' counts must add up, and their other tensors may have no value that the batch lacks. |
+| A loss weight | An operand without a gradient among a term's nearest 24 elementwise nodes and reductions. It only starts a comparison of gradients. |
 | Weights that were equal for all samples of the trial | Each pass looks for unequal ones, and then compares the weights of two unequal parts of its shard. |
-| A second divisor that the trial did not see | The job stops and names `model.loss_reduction`. |
+| A second divisor that the trial did not see | The job stops and names the declarations. |
+
+## Declarations replace the guesses
+
+In revision 6, unequal gradients proved nothing if a model had padding, random numbers or its own batch statistics. The trial then
+accepted the loss unless one of three searches found a dependence on the batch: probes of the loss weights under eight seeds, a pass with
+the batch's result of each reduction, and a pass with changed ranks. Each was added for a silent wrong gradient, and they still missed
+weights and ranks from NumPy, plain Python or `vmap`, ranks of whole numbers, a selection of a layer's input, and in-batch negatives.
+
+`Training.count_targets` gives a refusal a way out that is exact wherever one count exists. That left the question what to refuse.
+
+| Option | Result |
+| --- | --- |
+| Keep the searches, and refuse what they cannot observe | Three more rules, for values that leave PyTorch, for `vmap`, and for tensors with two axes of samples. Negatives from `roll` would still pass. Not built. |
+| Refuse all unequal gradients | No guess remains, but a padded convolution under `MSELoss`, a diffusion model, a masked language model and `IQLoss` would need a declaration. Not built. |
+| Exchange samples between four batches of one shape and seed | The longest sample must be in all four, which hides a normalization by the maximum. It also misses weights that are only random. Not built. |
+| Remove the cause of the difference, then refuse all unequal gradients (chosen) | A shard gets the padding and the random numbers that its samples have in the batch (`alignment.py`). A wrong alignment can only refuse. |
+
+Of the 187 cases in the four test files on padding, weights, ranks and acceptance, the first version changed 29. Five were expected
+failures that now pass. Twenty-four had been accepted and now need a declaration: 20 depend on other samples (mixup, a random subset of the batch, its
+statistics or size), and 4 sort the samples before they draw noise.
+
+The first version took a shard's rows at an offset proportional to its first sample. That refused `IQLoss`, because neuralforecast drops
+the windows without targets before the draw. Each shard now continues where the previous one ends. Of the other models and losses of both
+forecasting libraries that were tried, none lost its acceptance.
+
+A declared count of 0 skips the backward pass, so a loss of NaN is harmless, and a step without targets uses no parameter. The inferred count gives that
+step its penalty, at the price of other shards' forward passes. A declaration promises one pass, so it does not.
+
+A job of revision 6 keeps its digests, since a check only raises. It loses the three searches in its checked steps, and compares no random or padded halves.
 
 ## What failed or was rejected
 

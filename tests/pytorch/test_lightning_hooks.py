@@ -467,3 +467,14 @@ def test_hook_that_drops_windows_of_a_forecast_is_refused(tmp_path):
         prepare_filtering_module(
             tmp_path, "~targets.isnan().any(1) & (torch.arange(len(past)) > 0)"
         )
+
+
+def test_two_calls_of_the_factory_may_share_a_metric(tmp_path, monkeypatch):
+    import torchmetrics
+
+    monkeypatch.setattr(torchmetrics, "default_loss", torchmetrics.MeanSquaredError(), False)
+    module = """
+        def setup(self, stage): self.loss = __import__("torchmetrics").default_loss
+        def training_step(self, batch): return self.loss(self.bias * batch, batch)
+    """
+    assert compute_bias_gradient(prepare_module(tmp_path, module=module))[0] == pytest.approx(-2)

@@ -1,4 +1,4 @@
-# A gradient hook clips at the shard count times its limit (open in part)
+# A gradient hook clips at the shard count times its limit
 
 - **Found by:** an independent test of PyTorch jobs.
 - **How it showed:** with `parameter.register_hook(lambda x: x.clamp(-0.5, 0.5))` and 4 shards, a bias moved four times as far as
@@ -8,7 +8,9 @@
   They then get the gradient of the shard's own loss, as in `DistributedDataParallel`. Stored jobs keep their rule.
 - **Failed attempt:** weighting all gradients after the backward pass, in a model with any hook. An independent test showed that a
   module's hook then clipped a sample's activation at a limit that plain PyTorch never reaches: the weighted gradient was the right one.
-- **Still open:** a hook on an activation that all samples share, such as a transformed weight, gets the weighted gradient.
-  Nothing distinguishes it from a hook on the activations of the samples.
-- **Test:** `tests/pytorch/test_gradient_hooks.py`, whose expected failures show the open case.
-- **Cost:** one division and one multiplication of the gradient of each parameter with hooks.
+- **What that missed:** a hook on an activation that all samples share, such as a transformed weight, got the weighted gradient.
+- **Final fix:** from revision 7 the backward pass starts from the unscaled loss, and the flat gradient is multiplied. Every hook gets the
+  gradient of `DistributedDataParallel`. The failed attempt's case is no longer silent: the trial runs the same backward pass, so a clip
+  that depends on the sample count exits 2 until the job declares its count.
+- **Test:** `tests/pytorch/test_gradient_hooks.py`.
+- **Cost:** none. The multiplication replaces the copy into the flat gradient.

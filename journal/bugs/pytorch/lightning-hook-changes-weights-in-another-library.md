@@ -17,3 +17,4 @@
   So does a hook with NumPy's `astype(copy=False)` in another statement: only the options of calls into those three libraries count.
   That missed an option from `dict(copy=False)` or `partial`. Those two count too. A rule for nearly all calls refused
   `DataFrame(points, copy=False)`, as an independent test found (`test_copy_option_of_a_table_does_not_apply_to_an_estimator`).
+- **Since 0.5.0:** `model.ignored_hooks` [replaces](../../design/lightning.md#hooks-that-are-not-called) the analysis of a hook's source, and its tests.

@@ -9,3 +9,4 @@
   returns a shared value. An attribute whose object a submodule also references counts as read by a step.
 - **Test:** `test_uncalled_hook_that_changes_the_training_is_refused` in `tests/pytorch/test_lightning_hooks.py`.
 - **Cost:** none. The result of any other library's function still counts as new.
+- **Since 0.5.0:** `model.ignored_hooks` [replaces](../../design/lightning.md#hooks-that-are-not-called) the analysis of a hook's source, and its tests.

@@ -10,3 +10,4 @@
   `tests/pytorch/test_lightning_hooks.py`.
 - **Cost:** a reporting hook with an unknown method on the model is refused too. A change inside another library's
   function, or in a submodule's `forward`, gets only the warning.
+- **Since 0.5.0:** `model.ignored_hooks` [replaces](../../design/lightning.md#hooks-that-are-not-called) the analysis of a hook's source, and its tests.

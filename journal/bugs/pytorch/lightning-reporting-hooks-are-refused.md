@@ -11,3 +11,4 @@
 - **Test:** `test_uncalled_hook_that_only_reports_gets_a_warning` and the two tests that name the evaluation mode and
   the plateau, in `tests/pytorch/test_lightning_hooks.py`.
 - **Cost:** an unknown method of an object that references a tensor is still refused.
+- **Since 0.5.0:** `model.ignored_hooks` [replaces](../../design/lightning.md#hooks-that-are-not-called) the analysis of a hook's source, and its tests.

@@ -1,4 +1,4 @@
-# A Lightning warm start loads its weights after the starting hooks (open in part)
+# A Lightning warm start loads its weights after the starting hooks
 
 - **Found by:** an independent test of PyTorch jobs.
 - **How it showed:** `on_train_start` copied the weights for a penalty toward them. With `model.warm_start` the penalty pulled toward
@@ -9,8 +9,8 @@
   differs, it exits 2, and advises to load the weights in the factory.
 - **Rejected:** refusing each hook whose result the warm start overwrites. A buffer that a hook computes from the data keeps the
   value that the weights were trained with, as in 0.4.0.
-- **Still open:** a hook that copies the weights only in its first call, as under `if self.anchors is None`, passes the check, which
-  is a second call. An independent test found that.
-- **Test:** the tests of warm starts, one of them an expected failure, in `tests/pytorch/test_lightning_hooks.py`.
-- **Cost:** two more calls of the factory in a warm start of a module with such a hook. The check sees only the first step's
-  gradient, and skips a hook that raises in a second call.
+- **What that missed:** a hook that copies the weights only in its first call, as under `if self.anchors is None`, since the check was a
+  second call. It also saw only the first step's gradient.
+- **Final fix:** the check is deleted. A warm start of a module with such a hook exits 2 unless `model.ignored_hooks` lists the hook.
+- **Test:** `test_warm_start_is_refused_if_a_starting_hook_may_copy_the_weights` in `tests/pytorch/test_lightning_hooks.py`.
+- **Cost:** one line in the job file. A warm start calls the factory twice less.

@@ -1,4 +1,4 @@
-# A masked or weighted term that the trial's samples lack is averaged over shards (open in part)
+# A masked or weighted term that the trial's samples lack is averaged over shards
 
 - **Found by:** independent tests of PyTorch jobs.
 - **How it showed:** with one labelled sample in 1,000 to 5,000, a head moved a sixth to a third as far as in plain
@@ -22,9 +22,10 @@
 - **Third fix:** weights that are random or depend on the model differ between a shard and its batch in a valid loss too. So a shard
   is compared with itself: its pass is repeated with the batch's results of PyTorch's reductions over the samples. Both passes have
   the same padding and random numbers. This costs three more forward passes in a checked step of such a model.
-- **Still open:** such weights if NumPy or plain Python normalizes them. NumPy's methods cannot be intercepted, and the values alone
-  do not tell a normalization from mixup ([design](../../design/loss-divisor.md#what-failed-or-was-rejected)).
-- **Test:** `tests/pytorch/test_rare_losses.py` and `tests/pytorch/test_loss_weights.py`, whose expected failure shows the open case.
+- **What that missed:** such weights if NumPy or plain Python normalizes them.
+- **Final fix:** revision 7 deletes the probes of the second fix, and the third and the fourth fix. Only equal gradients accept a loss
+  ([design](../../design/loss-divisor.md#declarations-replace-the-guesses)).
+- **Test:** `tests/pytorch/test_rare_losses.py` and `tests/pytorch/test_loss_weights.py`.
 - **Cost:** steps 4, 8, 16, 32, each 64th and the last run two more passes and two more forward passes: four to
   eight times the CPU time of a shard in the examples. The leader's deadlines grow with them. Every pass
   digests up to 24 nodes of each term and reads their weights. A shard with a rare mask or weight that the trial did not see runs

@@ -1,4 +1,4 @@
-# A sum of a varying number of terms over one count is refused (open in part)
+# A sum of a varying number of terms over one count is refused
 
 - **Found by:** an independent test of PyTorch jobs. Release 0.4.0 accepted it.
 - **How it showed:** a decoder added a loss for each time step of a padded batch, and divided by the token count. The job exited 2.
@@ -6,8 +6,7 @@
 - **Fix:** the counts also add up if the terms of each part share one, those add up, and the trial's gradients are equal.
 - **Failed attempt:** the same rule in a trial that cannot compare gradients. An independent test showed that it accepted a loop whose
   sum is divided by the padded length, so each shard divided by its own length.
-- **Still open:** such a loop exits 2 if a sample's loss depends on the padding, on batch statistics, or on other random numbers than
-  dropout and Gaussian noise. Concatenate the terms, and sum them once.
-- **Test:** `test_varying_number_of_terms_may_share_a_count`, whose expected failure shows the open case, and
-  `test_loop_that_is_divided_by_the_padded_length_is_refused` in `tests/pytorch/test_trial_acceptance.py`.
+- **Final fix:** with padding that changes a sample's loss, such a loop still exits 2, since it cannot be told from that one. The message
+  names `count_targets`, with which it is exact.
+- **Test:** `tests/pytorch/test_trial_acceptance.py`, and `test_refused_weights_are_exact_with_their_declared_sum` in `tests/pytorch/test_loss_weights.py`.
 - **Cost:** none.

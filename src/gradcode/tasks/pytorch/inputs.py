@@ -191,6 +191,8 @@ def _run_first_trial(
     regions += runner.list_state_regions()
     has_reporting_state = bool(layout.logging_lists) or any(x.update_called for x in metrics)
     digests = compute_first_digests(runner, source, weights, policy, has_reporting_state)
+    for metric in metrics:  # The next call of the factory may share one, as a default argument.
+        metric.reset()
     return layout, regions, weights, digests
 
 
