@@ -73,6 +73,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [One rule for the start, a loss and an arrival](design/replanning.md)
 - [Relays on the worker machines](design/hosted-relays.md)
 - [The stand-in on one machine](design/stand-in.md)
+- [Hedging a cohort of which most is late](design/late-cohorts.md)
 
 ### Designs that the data plane replaced
 
@@ -563,6 +564,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [An error with a Latin-1 file name ended every worker and every leader's term](bugs/jobs/surrogate-in-error-stops-cluster.md)
 - [One `submission_id` started a direct and a queued job](bugs/jobs/direct-and-queued-submission-share-an-id.md)
 - [`train` waited for its cluster past the deadline](bugs/jobs/train-waits-past-the-deadline.md)
+- [A new leader whose clock was 7 hours fast ended the job at once](bugs/jobs/fast-leader-clock-ends-job.md)
+- [With a remote store, the export came after the deadline](bugs/jobs/export-misses-deadline.md)
 
 #### Monitoring
 
@@ -666,6 +669,12 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A restoration refused the separately appended corrections of two series](bugs/operations/restoration-refuses-separate-corrections.md)
 - [A night's replacing export erased the unchanged plan of each week two weeks later](bugs/operations/replacing-export-erases-unchanged-plan.md)
 - [A first target deleted a skipped plan whose rows did not match the stored mean](bugs/operations/skipped-plan-does-not-match-mean.md)
+- [An outage of DNS stopped all saves](bugs/operations/dns-outage-stops-saves.md)
+- [A name's first address used the whole timeout](bugs/operations/first-address-blocks-connection.md)
+- [After a firewall lost its state, links to relays stayed dead for minutes](bugs/operations/lost-firewall-state-disables-relays.md)
+- [Two machines with the same credentials kept evicting each other](bugs/operations/copied-credentials-evict-each-other.md)
+- [A worker of another release was `active` until a job started](bugs/operations/idle-node-of-another-release.md)
+- [The deployment files failed on hosts that differ from the test's](bugs/operations/deployment-files-on-real-hosts.md)
 
 #### Protocol
 
@@ -731,6 +740,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [8.4: two liars in every group forged a version once groups were merged, refilled or drawn again](bugs/protocol/regrouping-unites-liars.md)
 - [One crashed worker stalled a job for 10 s at each reduction of its rate](bugs/protocol/rate-reduction-waits-for-departed-workers.md)
 - [A resume renewed the bit budgets of the unsaved versions](bugs/protocol/resume-renews-bit-budgets.md)
+- [A late owner kept its slice if the leader supplied a lane](bugs/protocol/late-owner-needs-every-cut.md)
 
 #### PyTorch
 
@@ -918,6 +928,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`revoke` revoked nothing if the authority's disk was full](bugs/security/revoke-fails-on-full-disk.md)
 - [Each `revoke` of one client verified every stored record again](bugs/security/revoke-verifies-every-record.md)
 - [While the leader's credentials volume hung, `revoke` exited 1 after 60 s](bugs/security/revoke-waits-for-hung-credentials.md)
+- [A build against OpenSSL 3.5 failed on 3.0](bugs/security/tls-groups-chosen-at-compile-time.md)
 
 #### Storage
 
