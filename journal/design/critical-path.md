@@ -78,3 +78,21 @@ appear as late machines, each on its own word. A worker and its relay count as o
 The tail of a site's slowest tenth is `collect` or `other`. Coordinators' audit processes have no
 track of their own: the parent records `recompute` around them. etcd's `fsync` is inside `save`, but
 is not attributed to a member.
+
+## What released a plan, and the table of a run
+
+On 480 machines the longest phase was "audits of earlier steps", but no span said why the next plan had not left. A script found the
+cause by matching the plans' times with the verifications' ([time-tables.md](time-tables.md)). The leader now records the first
+condition that a plan lacks, as `wait` spans. The conditions are tested in the order of a step, so a span is the time that
+its condition adds, and the last one has released the plan. `status`, the report and `benchmarks/fleet` use one function for that.
+An event count in each record would have named the condition, but not its cost.
+
+The table also needs each machine's CPU time by thread, its stolen time and its CPU model.
+
+| Option | Verdict |
+| --- | --- |
+| A sampler beside each node writes a file | The first table had one. It needs a fetch from 483 machines before anything can be read, it cannot see Python's thread names, and a local `train` has no such wrapper. |
+| The counters come with a full trace | Chosen. The difference of two traces covers exactly the timed versions, and the table appears on the client while the fleet still runs. A reading took 14 ms on a machine with many processes, and the periodic summaries take none. |
+
+The node's wrapper still samples memory, because only it sees the peak of child processes. After a fork, Python 3.11 keeps the parent's
+id for the main thread, so a local run first showed no event loop.

@@ -99,3 +99,19 @@ def test_activity_names_what_a_step_lacks_only_once_it_is_overdue(extra_delay):
     simulation.run_until(lambda: activities.add(describe_wait(simulation)))
     details = [text for text in activities if re.match(r"computing version \d+: ", text)]
     assert bool(details) == bool(extra_delay), activities
+
+
+def test_errors_of_tiers_and_totals_are_one_table_and_no_tiles():
+    status = create_status(16, 5)
+    assert 'id="parts"' not in render_page(status, History())
+    status.validation |= {"high_volume_validation_wape": 0.11, "high_volume_tolerance": 0.01}
+    status.validation |= {"high_volume_seasonal_naive_wape": 0.22, "total_excess_all": 0.3}
+    status.validation |= {"total_wape": 0.05, "baseline_total_wape": 0.07}
+    page = render_page(status, History())
+    cells = re.findall(r"<td.*?>(.*?)</td>", page.split('id="parts"')[1].split("</table>")[0])
+    assert cells == [
+        *("Series of high volume", "0.11", "seasonal naive: 0.22"),
+        *("The total of the busiest series", "0.05", "the median of three seasons: 0.07"),
+    ]
+    for text in (" ".join(re.findall("<dt>(.*?)</dt>", page)), format_status(status, False)):
+        assert "validation wape" in text and "volume" not in text and "total" not in text

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from gradcode.common.formatting import format_bytes, format_duration, format_number, format_time
 from gradcode.monitoring.outcome import describe_deadline
 from gradcode.monitoring.profile import describe_bottlenecks
+from gradcode.monitoring.validation_parts import select_overall_metrics
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.records import VersionRecord
 from gradcode.schema.status import ClusterStatus, describe_job_state
@@ -63,7 +64,7 @@ def _list_status_rows(status: ClusterStatus) -> list[tuple[str, str]]:
         "loss": status.loss,
         "steps per hour": status.steps_per_hour,
         "bits per parameter": status.bits_per_parameter,
-        **status.validation,
+        **select_overall_metrics(status.validation),
     }
     rows |= {name: format_number(value) for name, value in numbers.items() if value is not None}
     if job is not None and job.state == "running":

@@ -25,6 +25,7 @@ from gradcode.monitoring.profile import (
     list_lasting_slowdowns,
     list_phase_shares,
 )
+from gradcode.monitoring.validation_parts import list_part_errors, select_overall_metrics
 from gradcode.redaction import redact_text
 from gradcode.schema.profile import StepProfile
 from gradcode.schema.records import VersionRecord
@@ -57,6 +58,8 @@ def load_template(name: str) -> jinja2.Template:
     )
     environment.globals.update(
         geometry=charts,
+        list_part_errors=list_part_errors,
+        select_overall_metrics=select_overall_metrics,
         get_phase_index=get_phase_index,
         list_phase_shares=list_phase_shares,
         describe_bottlenecks=describe_bottlenecks,
