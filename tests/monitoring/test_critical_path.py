@@ -2,11 +2,13 @@
 
 import random
 from itertools import accumulate, pairwise
+from typing import get_args
 
 import pytest
 from msgspec.structs import replace
 
 from gradcode.monitoring.profile import (
+    WAIT_DESCRIPTIONS,
     add_profiles,
     compute_profile,
     describe_bottlenecks,
@@ -15,7 +17,7 @@ from gradcode.monitoring.profile import (
 )
 from gradcode.monitoring.trace import FLEET_PHASES, select_spans
 from gradcode.schema.profile import PathSegment, PlanWait, Slowdown, StepProfile
-from gradcode.schema.trace import ClusterTrace, ProcessTrace, ReportedSpan
+from gradcode.schema.trace import ClusterTrace, PlanCondition, ProcessTrace, ReportedSpan
 
 STEP = ReportedSpan("step", 5, 10, 20)
 WORKER_SPANS = [("download", 4, 9, 11), ("compute", 5, 11, 13), ("upload", 5, 13, 14)]
@@ -221,3 +223,7 @@ def test_a_stall_is_sampled_only_if_it_recurs(long_versions, omitted_versions):
     spans = [("step", version, *times, "") for version, times in enumerate(pairwise(starts))]
     versions = {step.version for step in select_steps(spans, 0, now=10**4)}
     assert set(range(60)) - versions == omitted_versions
+
+
+def test_every_condition_of_a_plan_has_a_description():
+    assert tuple(WAIT_DESCRIPTIONS) == get_args(PlanCondition)
