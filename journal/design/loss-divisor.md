@@ -30,7 +30,7 @@ trial has not seen. The outcome is a function of the weights and the batch, so t
 | A difference at a kink or at an exact fit | Rounding decides it. It counts only if it persists at two perturbations of the parameters by 0.1%. |
 | Dropout, batch normalization | The trial makes the masks constant and uses running statistics, so a Dice term beside them is still refused. If a mask is a loss weight, it also compares with real masks. |
 | Other random tensors | A shard gets its rows of the tensor that the batch drew in the same call, if the distribution's parameters are equal. |
-| Padding, a random `collate_fn` | If the collated shards differ, slices of the collated batch are compared. The collated shards' counts must add up, and their other tensors may have no value that the batch lacks. |
+| Padding, a random `collate_fn` | If the collated shards differ, slices of the collated batch are compared. The collated shards' counts must add up, and together they may have no value more often than the batch, except in a random tensor. A first version that ignored how often a value occurs hid `w / w.max()`. |
 | A loss weight | An operand without a gradient among a term's nearest 24 elementwise nodes and reductions. It only starts a comparison of gradients. |
 | Weights that were equal for all samples of the trial | Each pass looks for unequal ones, and then compares the weights of two unequal parts of its shard. |
 | A second divisor that the trial did not see | The job stops and names the declarations. |
@@ -82,3 +82,17 @@ A job of revision 6 keeps its digests, since a check only raises. It loses the t
 
 For revision 5, one run each, in CPU seconds of the trial and of the whole preparation: 0.35 of 1.6 for `examples/torch_lstm`,
 0.69 of 7.1 for PatchTST, and 0.69 of 8.8 for Llama, whose count of tokens it derives.
+
+For revision 7, the CPU time of one shard on one thread of a loaded machine, as the range of four ordinary and three checked steps:
+
+| Example | Samples | Ordinary | Checked |
+| --- | --- | --- | --- |
+| LoRA on DistilGPT-2 | 16 | 0.46-0.59 s | 2.4-2.7 s |
+| Llama | 16 | 15-18 ms | 111-125 ms |
+| PatchTST | 256 | 58-64 ms | 262-299 ms |
+| LSTM | 256 | 34-46 ms | 153-162 ms |
+
+The goal of twice an ordinary step is missed. A check runs the shard and its halves forward to read their terms, and then both
+forward and backward. Reading the terms in the second pair of passes would leave three times an ordinary step, since the job's own pass has
+real dropout masks and cannot be one side of the comparison. Twice needs a comparison of under half of the shard's samples, which would find fewer rare
+ones. Neither was built. A job with `count_targets` has no checked step.

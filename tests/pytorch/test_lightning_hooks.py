@@ -22,8 +22,11 @@ from torch_jobs import (
     write_history,
 )
 
+from gradcode.client.submission import merge_stored_config
 from gradcode.errors import InputError
+from gradcode.job_file import load_job_settings
 from gradcode.schema.job_rules import JOB_REVISION
+from gradcode.schema.records import JobRecord
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.pytorch.lightning_hooks import check_lightning_hooks
 from gradcode.tasks.pytorch.model import call_factory
@@ -192,6 +195,12 @@ def test_refusal_names_all_hooks_and_the_complete_list(tmp_path):
     }
     weights = train_job(prepare_module(tmp_path, ignored_hooks=hooks, **parts), tmp_path / "m")[1]
     assert weights[0] == pytest.approx(1, rel=0.03, abs=0)
+
+
+def test_resume_may_add_the_list(tmp_path):
+    settings = load_job_settings(None, ['model.ignored_hooks=["on_fit_end"]'])
+    config = merge_stored_config(JobRecord(prepare_module(tmp_path), 3, 16), settings)
+    assert config.model.ignored_hooks == ("on_fit_end",)
 
 
 def test_hook_that_a_trainer_does_not_call_in_fit_gets_a_warning(caplog):

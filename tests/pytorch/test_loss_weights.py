@@ -11,6 +11,7 @@ from torch_jobs import compute_batch_gradient, draw_indices, load_task, prepare_
 
 from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
+from gradcode.tasks.pytorch.alignment import align_shards
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 
 SOURCE = """
@@ -248,7 +249,16 @@ def test_collate_function_may_draw_a_mask(tmp_path, weights):
         prepare_collator(tmp_path, f"({expression} + 1).sqrt()", f"torch.as_tensor({weights})")
 
 
-@pytest.mark.parametrize("weights", ["w / w.mean()", "(r := torch.rand_like(w)) / r.mean()"])
+@pytest.mark.parametrize(
+    "weights", ["w / w.mean()", "w / w.max()", "(r := torch.rand_like(w)) / r.mean()"]
+)
 def test_weights_that_the_collate_function_normalizes_are_refused(tmp_path, weights):
     with pytest.raises(InputError, match=REFUSAL):
         prepare_collator(tmp_path, "(errors * w).mean()", weights)
+
+
+def test_alignment_does_not_hide_a_normalization_by_the_maximum():
+    weights, slices = torch.tensor([10.0, 1, 1, 1]), [slice(0, 2), slice(2, 4)]
+    assert align_shards(weights, [weights[x] for x in slices], slices, [False]) is not None
+    shards = [weights[x] / weights[x].max() for x in slices]
+    assert align_shards(weights / 10, shards, slices, [False]) is None

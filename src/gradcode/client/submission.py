@@ -50,6 +50,7 @@ from gradcode.tasks.resume import prepare_resumed_inputs
 
 # Keys that do not influence the model. A resume may change them.
 MUTABLE_KEYS = (
+    "model.ignored_hooks",
     "training.steps",
     "training.deadline",
     "training.quality_gate",

@@ -111,10 +111,12 @@ def find_random_tensors(values: Any, reseeded_values: Any) -> list[bool]:
     return [compute_state_digest(first) != compute_state_digest(second) for first, second in pairs]
 
 
-def _has_new_values(shard: torch.Tensor, whole: torch.Tensor) -> bool:
-    """Padding and other samples only add values to the batch, unlike a normalization."""
-    arrays = [np.nan_to_num(item.numpy(force=True)) for item in (shard, whole)]
-    return not np.isin(*arrays).all()
+def _has_new_values(shards: Sequence[torch.Tensor], whole: torch.Tensor) -> bool:
+    """Return whether shards have a value more often than whole. Padding only adds to whole."""
+    arrays = [item.numpy(force=True).reshape(-1) for item in (whole, *shards)]
+    signs = np.repeat([-1, 1], [len(arrays[0]), sum(map(len, arrays[1:]))])
+    indices = np.unique(np.concatenate(arrays), return_inverse=True)[1]
+    return bool((np.bincount(indices, signs) > 0).any())
 
 
 def align_shards(
@@ -135,8 +137,8 @@ def align_shards(
         axis = next((index for index, row in enumerate(sizes) if list(row) == counts), None)
         if axis is None:
             continue
+        if not has_noise and _has_new_values(targets, source):
+            return None
         for target, samples in zip(targets, slices, strict=True):
-            if not has_noise and _has_new_values(target, source):
-                return None
             target.data = source.detach()[(slice(None),) * axis + (samples,)].clone()
     return aligned
