@@ -61,6 +61,23 @@ RECOVERED_FRACTION, RECOVERY_LIMIT_SECONDS, RATE_WINDOW_SECONDS = 0.8, 10, 3
 HEADING = "case       median s    max s  max/median  limit s  refusals  result"
 
 
+class CleanRun:
+    """A job, whose inputs are prepared in directory, and the digests that it must save."""
+
+    def __init__(self, settings: list[str], worker_count: int, directory: Path) -> None:
+        config = load_job_config(None, settings)
+        inputs = prepare_inputs(config, directory)
+        self.spec = create_job_spec(directory.name, config, inputs, worker_count)
+        task = create_task(self.spec, open_input_reader(inputs))
+        self._source, self._digests = iterate_clean_digests(self.spec, task), list[str]()
+
+    def check_records(self, case: str, records: list[VersionRecord], min_count: int = 1) -> None:
+        count = max(len(records), min_count)
+        self._digests += islice(self._source, max(count - len(self._digests), 0))
+        if [record.model_digest for record in records] != self._digests[:count]:
+            sys.exit(f"case {case} did not save the versions of a clean run")
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -189,13 +206,11 @@ def main() -> None:
         *options.set,
         f"training.steps={LAST_VERSION}",
     ]
-    config, missed_count = load_job_config(None, settings), 0
+    missed_count = 0
     set_thread_count(get_core_count())
     with tempfile.TemporaryDirectory(prefix="fault-latency-") as directory:
-        inputs = prepare_inputs(config, Path(directory))
-        spec = create_job_spec("fault-latency", config, inputs, options.workers)
-        task = create_task(spec, open_input_reader(inputs))
-        digest_source, clean_digests = iterate_clean_digests(spec, task), list[str]()
+        clean_run = CleanRun(settings, options.workers, Path(directory))
+        spec = clean_run.spec
         print(HEADING)
         for seed in range(options.repeats):
             for case in options.cases:
@@ -205,10 +220,7 @@ def main() -> None:
                 else:
                     records = run_case(options, spec, case, seed)
                     missed_count += not report_case(case, records, options.verbose)
-                expected_count = max(len(records), LAST_VERSION * (case not in LEADER_FAULTS))
-                clean_digests += islice(digest_source, max(expected_count - len(clean_digests), 0))
-                if [record.model_digest for record in records] != clean_digests[:expected_count]:
-                    sys.exit(f"case {case} did not save the versions of a clean run")
+                clean_run.check_records(case, records, LAST_VERSION * (case not in LEADER_FAULTS))
     print(f"{missed_count} of {options.repeats * len(options.cases)} runs missed their limit")
     sys.exit(bool(missed_count))
 
