@@ -53,6 +53,31 @@ on real machines when this was written.
 | Workers pulled the corrected update, since they now kept the rejected weights. | A second update of one parent subscribes again. |
 | Two colluders claimed every shard of their group and outvoted the honest checksums. | Only dealt tasks count. |
 
+## Ten colluders on 480 machines
+
+At 200M parameters they cost intervals of 20.1 and 8.5 s. Each sum took 12 to 15 s, with 1.2 reroutes for each term and up to
+3.6 recruits for each bundle, while the median worker was 2 to 6% busy. Simulated colluders cost one step and caused no
+such reroutes, whatever their speed or placement. The first guess, the relays' time to add a slice again, was wrong too:
+that is an estimated 50 ms.
+
+Each ban of a sender reopens every slice, and the owners push the slices that they finish in every epoch. A push is
+nearly all of a relay's share, and its budget is three shares. After three pushes a relay dropped its sums without
+notice. The leader rerouted them to other such relays, and the resends spent the senders' budgets. No trace covers these
+versions, so this is inferred. A simulation of 48 workers with their relays, which reopens the slices when 80% are
+published, has the same signs. The times are those of four versions.
+
+| Reopenings | Before | Rerouted slices; bundles that the leader supplied | With deferred pushes |
+| --- | --- | --- | --- |
+| Up to 3 | 5.3 s | None | 5.3 s |
+| 4 | 13.8 s | 87; all 12 | 5.5 s |
+| 7 | 22.8 s | 87; all 12 | 6.2 s |
+
+| Change | Its own gain |
+| --- | --- |
+| A repeated push beyond 55% of the version's budget waits for the next plan, and a new epoch drops it and the queued terms. | The table above. A push takes 32%, so a limit of 70% would leave the last one no room. |
+| Workers that an unverified step has outvoted are banned from the next before any order. | That step reopens nothing. Before, each such worker reopened every slice once. |
+| A parity error of a banned sender is not counted toward the bundles that the leader supplies. | Two such errors in a group made the leader compute its four bundles, at about 1 s each on real machines. Now it computes none. |
+
 ## Version 1 at 200M parameters wraps around
 
 The first scales come from shard 0 alone. In 2 of 3,059 segments, some shards' gradients are 40 times

@@ -25,6 +25,7 @@ from simulation.cluster import Simulation
 from simulation.promises import list_violations
 
 from gradcode.nodes.relay.node import Relay
+from gradcode.protocol.leader import routes
 from gradcode.protocol.messages import (
     LEADER,
     Attestation,
@@ -335,3 +336,19 @@ def test_restart_does_not_renew_the_budget_of_a_relay(tmp_path):
 def test_zero_gradient_takes_one_attempt():
     simulation = finish_simulation(Simulation(replace(ONE_GROUP, amplitudes={(2, 0): 0.0})))
     assert simulation.history.commits[1].record.metrics.refused_count == 0
+
+
+@pytest.mark.parametrize("reopening_count", [2, 6])
+def test_the_pushes_of_reopened_slices_leave_room_for_their_sums(reopening_count, monkeypatch):
+    """Each ban of a sender reopens every slice, and the owners then push it again."""
+    monkeypatch.setattr(routes, "MIN_RELAY_BUDGET_BYTES", 0)
+    simulation = Simulation(HOSTED)
+    step, frames = run_until_planned(simulation, 3), record_frames(simulation)
+    owner = simulation.leader.core.pipeline.owner
+    for _ in range(reopening_count):
+        simulation.run_until(lambda: len(owner.steps[step.step_id].unpublished) == 1)
+        step._reopen_slices(range(len(step.attempt.slices)))
+        simulation.run_until(lambda: len(owner.steps[step.step_id].unpublished) > 1)
+    assert list_refusals(finish_simulation(simulation)) == []
+    assert count_recoveries(simulation, "rerouted_slices") == 0
+    assert select_frames(frames, BlobRequest) == []

@@ -158,3 +158,25 @@ def test_the_result_of_a_bundle_that_the_leader_supplies_overrides_every_signer(
     simulation.run_until(lambda: step not in simulation.leader.core.pipeline.steps)
     assert (list_refusals(simulation), find_forged_version(simulation)) == ([], None)
     assert len(simulation.history.commits) == (2 if amplitude == 1 else 1)
+
+
+def test_a_worker_that_an_unverified_step_has_outvoted_reopens_no_slice_of_the_next():
+    simulation = Simulation(replace(THREE_SITES, transfer_seconds=0.05))
+    simulation.clients[LIAR].core.compute_checksum = lambda shard: b"false"
+    simulation.clients[LIAR].compute_factor = 0.8
+    parent, child = run_until_planned(simulation, 1), run_until_planned(simulation, 2)
+    finish_simulation(simulation)
+    assert LIAR in child.attempt.members
+    assert (parent.routes.epoch, child.routes.epoch) == (1, 0)
+
+
+def test_the_leader_supplies_no_bundle_whose_liar_the_checksums_have_banned():
+    """Relays have reported parity errors in two bundles of one group."""
+    step = run_until_planned(Simulation(WITH_RELAYS), 2)
+    first, second = step.attempt.placement.list_bundles()[:2]
+    for bundle in (first, second):
+        step.accusations._disputed[bundle] = {member.name for member in bundle.team[:3]}
+        step.accusations._parity_shards.add(bundle.shards.start)
+    assert len(step.accusations.list_contested_uploads()) == 4
+    step.senders.ban_senders(first, [first.team[0].name])
+    assert step.accusations.list_contested_uploads() == []

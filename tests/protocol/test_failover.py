@@ -1,5 +1,6 @@
 """What a new leader relies on to plan at once."""
 
+from collections import Counter
 from dataclasses import replace
 from functools import partial
 from unittest.mock import Mock
@@ -116,3 +117,25 @@ def test_an_attempt_whose_workers_have_all_left_waits_for_no_timeout():
     simulation.run_until_saved(4)
     assert simulation.clock.now - started_at < 60
     finish_simulation(simulation)
+
+
+def test_a_worker_that_lacks_a_saved_update_does_not_wait_for_the_new_leader_to_get_it():
+    simulation = Simulation(replace(ONE_GROUP, step_count=400))
+    simulation.run_until_saved(2)
+    worker = simulation.clients["worker-0"]
+    worker.core.store.handle_push, handle_blob = lambda *_: None, worker.fetcher.handle_blob
+    worker.fetcher.handle_blob = lambda *_: None
+    simulation.run_until(lambda: worker.fetcher.is_busy)
+    simulation.run_until_saved(len(simulation.history.commits) + 3)
+    fail_over(simulation)
+    del worker.core.store.handle_push
+    miss_counts = Counter()
+
+    def count_misses(source, header, payload):
+        miss_counts[header.digest] += not header.found
+        handle_blob(source, header, payload)
+
+    worker.fetcher.handle_blob = count_misses
+    simulation.run_until(lambda: simulation.leader.core)
+    simulation.run_until(lambda: miss_counts and not worker.core.store.is_busy)
+    assert 1 <= max(miss_counts.values()) <= 2

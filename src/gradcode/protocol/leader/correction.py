@@ -89,9 +89,16 @@ class Accusations:
     def list_contested_uploads(self) -> list[Upload]:
         """Return those with disputed parts for which further senders are unlikely to help.
 
-        They are late although a relay tries every subset, or their group has several.
+        They are late although a relay tries every subset, or their group has several. A sender
+        that its checksum has already banned explains an error, and has been replaced.
         """
-        bundles = [self._senders.by_shard[start].bundle for start in sorted(self._parity_shards)]
+        lanes = self._attempt.placement.lanes
+        bundles = [
+            upload.bundle
+            for upload in map(self._senders.by_shard.__getitem__, sorted(self._parity_shards))
+            if upload.is_late
+            or self._disputed[upload.bundle].isdisjoint(lanes[upload.bundle.lane].banned_senders)
+        ]
         counts = Counter(bundle.group for bundle in bundles)
         groups = [group for group, count in counts.most_common(1) if count > 1]
         others = [b for b in self._senders.uploads if b.group in groups and b not in bundles]

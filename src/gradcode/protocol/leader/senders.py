@@ -14,6 +14,7 @@ from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.placement import Bundle
 from gradcode.protocol.leader.routes import Routes
+from gradcode.protocol.leader.tasks import StepTasks
 from gradcode.protocol.manifests import assign_round_robin
 from gradcode.protocol.messages import LEADER, Backlog, CancelEncode, Encode, Progress, RelayAddress
 from gradcode.protocol.parts import estimate_message_size, has_packed_parts
@@ -105,6 +106,28 @@ class Senders:
             if len(upload.senders) < self._stripe_count
             if missing[bundle.lane] and not lanes[bundle.lane].is_supplied
         ]
+
+    def ban_outvoted_workers(self, steps: Iterable[StepTasks]) -> None:
+        """Ban those whose checksum in an earlier step more than max_liars others contradict.
+
+        Call before any order, when a ban reopens no slice. Each team keeps enough senders.
+        """
+        max_liars = self._attempt.spec.config.coding.max_liars
+        names = {
+            name
+            for step in steps
+            for shard, outvoted in step.outvoted.items()
+            if list(step.checksums[shard].values()).count(step.majority[shard] or b"") > max_liars
+            for name in outvoted
+        }
+        for upload in self.uploads.values() if names else ():
+            others = [name for name in upload.candidates if name not in names]
+            if len(others) >= self._stripe_count:
+                upload.candidates = others
+            else:
+                names.difference_update(upload.candidates)
+        for lane in self._routes.lanes:
+            lane.banned_senders |= names
 
     def send_standing_orders(self) -> None:
         """Order enough members of each team that its stragglers delay nothing.

@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from gradcode.protocol.messages import MAX_UNSAVED_STEPS, Message, SumOrder, UpdateSlice
 
 MAX_REPLY_FRACTION = 0.3  # Of the budget of a version.
+# A repeated push beyond this fraction waits for the next plan, to leave room for the last one.
+MAX_EARLY_PUSH_FRACTION = 0.55
 REPORT_RESERVE_DIVISOR = 64  # Frames with a payload leave the budget over this for the others.
 
 
@@ -18,10 +20,17 @@ class VersionBudget:
     sent_bytes: int = 0
     reply_bytes: int = 0
     step_ids: set[bytes] = field(default_factory=set)
+    has_reopened_slices: bool = False
 
     def has_room(self, size: int, has_payload: bool) -> bool:
         limit = get_payload_budget(self.byte_budget) if has_payload else self.byte_budget
         return not limit or self.sent_bytes + size <= limit
+
+    def has_early_push_room(self, size: int) -> bool:
+        """Each further epoch or attempt pushes the slices again, and only the last push counts."""
+        is_repeated = self.has_reopened_slices or len(self.step_ids) > 1
+        limit = MAX_EARLY_PUSH_FRACTION * self.byte_budget
+        return not (is_repeated and limit) or self.sent_bytes + size <= limit
 
     def has_reply_room(self, size: int) -> bool:
         """Replies take neither the bytes that the orders need, nor the reserve for reports."""

@@ -75,7 +75,8 @@ class RelayCore:
         self.public_keys: dict[str, bytes] = {}
         self.steps: dict[bytes, RelayStep] = {}
         self.budget = RelayBudget()
-        self._pushed_version = 0
+        self._pushed_version = self._planned_version = 0
+        self._deferred_pushes: list[tuple[UpdateSlice, Buffer]] = []  # Until the next plan.
         core = weakref.proxy(self)  # A reference cycle would retain the parts of an ended job.
         self.forwarded_slices = ForwardedSlices(
             lambda name, message: core.send_frame(name, message),
@@ -116,7 +117,13 @@ class RelayCore:
                 lambda queued: isinstance(queued, UpdateSlice) and queued.version < version - 1
             )
         forwarded = UpdateSlice(header.version)
-        for name in (*header.children, *self._list_workers(header.sites)):
+        names = (*header.children, *self._list_workers(header.sites))
+        size = len(names) * get_wire_size(forwarded, len(payload))
+        budget = self.budget.select_budget(header)
+        if header.version == self._planned_version and not budget.has_early_push_room(size):
+            self._deferred_pushes.append((header, payload))
+            return
+        for name in names:
             self.send_frame(name, forwarded, payload)
 
     def send_copy(self, coordinator: str, request: CopyRequest) -> None:
@@ -162,6 +169,7 @@ class RelayCore:
             self.forwarded_slices.handle_plan(order.version)
             recent_terms = list(self._sent_terms.items())[-MAX_UNSAVED_STEPS + 1 :]
             self._sent_terms = dict([*recent_terms, (order.step_id, {})])
+            self._push_deferred_slices(order.version)
         if ended := self.steps.keys() - order.live_steps:
             self.environment.cancel_frames(lambda m: isinstance(m, Term) and m.step_id in ended)
         self.steps = {key: step for key, step in self.steps.items() if key not in ended}
@@ -169,6 +177,8 @@ class RelayCore:
         step.lanes.update(dict.fromkeys(order.bundles, order.lane))
         for task in order.tasks:
             item = step.sums.get((order.lane, task.segments))
+            if item and item.task.epoch != task.epoch:
+                self._discard_epoch(order, task.slice_index)
             inputs = (order.bundles, order.banned_senders)
             if item and (item.order.bundles, item.order.banned_senders) == inputs:
                 if item.task.epoch != task.epoch:
@@ -186,6 +196,21 @@ class RelayCore:
         self._early.replay_frames(self.steps, self.handle_frame)
         for task in order.tasks:
             self._advance_sum(step, step.sums[order.lane, task.segments])
+
+    def _push_deferred_slices(self, planned_version: int) -> None:
+        pushes, self._deferred_pushes = self._deferred_pushes, []
+        self._planned_version = planned_version
+        for header, payload in pushes:
+            if header.version == planned_version - 1:
+                self.push_update(header, payload)
+
+    def _discard_epoch(self, order: SumOrder, slice_index: int) -> None:
+        """Drop the deferred pushes, and the queued terms that a new epoch of the slice replaces."""
+        self.budget.select_budget(order).has_reopened_slices = True
+        self._deferred_pushes, key = [], (order.step_id, slice_index)
+        self.environment.cancel_frames(
+            lambda m: isinstance(m, Term) and (m.step_id, m.slice_index) == key
+        )
 
     def _add_part(self, step: RelayStep, sender: str, header: Part, payload: Buffer) -> bool:
         """Return False if no order explains the part yet."""

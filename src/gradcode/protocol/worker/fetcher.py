@@ -26,6 +26,8 @@ class Request:
     source: str | None = None  # None while it waits for room in a window.
     sent_at: float = 0.0
     awaited_sources: set[str] = field(default_factory=set)  # Asked, and without a reply.
+    is_early: bool = False  # At sent_at, it was for a slice that could still reach the leader.
+    is_missed: bool = False  # The leader has answered that it lacks the blob.
 
 
 def compute_relay_index(digest: str) -> int:
@@ -38,6 +40,7 @@ class Fetcher:
     def __init__(self, environment: Environment, send: Callable[[str, Message], None]) -> None:
         self._environment, self._send = environment, send
         self.relays: list[str] = []
+        self.is_update_saved = False  # A leader that lacks one of its slices will never get it.
         self._requests: dict[str, Request] = {}
         self._received_at: dict[str, float] = {}  # By source.
         self._is_stale = False
@@ -81,14 +84,17 @@ class Fetcher:
             self._environment.submit("coding", partial(compute_digest, payload), accept)
         elif source != request.source:
             return
-        # Only a slice of an update may reach the leader later.
-        elif source != LEADER or request.snapshot_id or len(request.digest) == 64:
+        elif source == LEADER and request.is_early:
+            request.is_missed = True
+        else:
             self._retry_request(request, is_final=source == LEADER)
 
     def handle_tick(self) -> None:
         now = self._environment.get_time()
         for request in list(self._requests.values()):
-            if request.source is not None:
+            if request.is_missed and self.is_update_saved:
+                request.source, request.is_missed, self._is_stale = None, False, True
+            elif request.source is not None:
                 active_at = max(request.sent_at, self._received_at.get(request.source, 0.0))
                 timeout = request.timeout * 2**request.attempt
                 if request.source == LEADER and LEADER in request.awaited_sources:
@@ -133,6 +139,9 @@ class Fetcher:
                 if counts[source] < WINDOW_SIZE:
                     counts[source] += 1
                     request.source, request.sent_at = source, now
+                    is_slice = not request.snapshot_id and len(request.digest) < 64
+                    request.is_early = is_slice and not self.is_update_saved
+                    request.is_missed = False
                     request.awaited_sources.add(source)
                     batches[source, request.snapshot_id].append(request)
         for (source, snapshot_id), batch in batches.items():

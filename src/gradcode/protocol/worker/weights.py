@@ -158,6 +158,12 @@ class WeightStore:
             ids.append(self._updates[ids[-1]].parent_id)
         return ids
 
+    def _mark_saved_build(self) -> None:
+        """A new leader has no slice of the updates up to its first parent."""
+        ids, saved_id = self._list_ancestors(), self._plans[-1].saved_id
+        saved_ids = ids[ids.index(saved_id) :] if saved_id in ids else []
+        self._fetcher.is_update_saved = bool(self._build and self._build.weights_id in saved_ids)
+
     def _advance(self) -> None:
         if not self._plans:
             return
@@ -166,6 +172,7 @@ class WeightStore:
         self._versions.drop_unneeded(ancestors, self._plans[-1].saved_id, live_ids)
         if self._build and self._build.weights_id not in ancestors:
             self._abort_build()
+        self._mark_saved_build()
         if self._build or ancestors[0] in self.weights:
             return
         now, snapshot = self._environment.get_time(), self._snapshot
@@ -196,6 +203,7 @@ class WeightStore:
 
         build = self._start_build(update.weights_id, weights, apply_slice, update.digests)
         build.undo_log = log
+        self._mark_saved_build()
         if not is_newest:  # Its pushes are over.
             self._fetch_missing(build)
 
