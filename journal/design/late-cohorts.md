@@ -23,6 +23,8 @@ Seed 53171 of the simulation has the first fault, and was stuck for 304 s.
 ## What the leader does now
 
 1. A relay that has sent neither a term nor a reply is silent once most relays of its lane have. All of its slices move at once.
+   That was not enough on real processes: a small model uses five or six of a site's 14 relays, and in one of 14 rounds three of five were paused.
+   So workers' relays are also silent if any relay has been heard and they are no more than `s` for each of the lane's groups.
 2. A replacement is not a relay that was late in this attempt, and is preferably one that has delivered.
 3. A term is withheld if its relay reported a complete sum one and a half uploads ago. It is ordered from a relay that has delivered, or else
    added by the leader. While the cohort has no median, one such term is outstanding, and one more for each that its replacement
@@ -40,6 +42,12 @@ slices finished so early that both followers were penalized.
   of parts can overtake 160 larger flows of terms, and a whole honest site would lose its relays. Hence only the overtaken relay
   is penalized, and the window grows as in TCP's slow start.
 
+## What remains
+
+With 42 real workers of which 12 were paused, on an overloaded machine, the longest interval of a round was 0.5 to 1.4 s, at a median of 0.4 s.
+The longest ones waited for a bundle and not for a relay. The likely causes are a team with two paused members, which needs a recruit, and
+workers that ask paused relays for the update's slices before the leader.
+
 ## What a slice can wait for
 
 This list is from reading the leader's code.
@@ -48,7 +56,7 @@ This list is from reading the leader's code.
 | --- | --- |
 | A bundle lacks senders | A recruit, then the leader's computation or a refusal after one stall |
 | A relay is gone, silent, or withholds its sum | The rules above |
-| Most relays of a lane are silent, or claim to lack most bundles | The stall of three steps, then a third of the slices in each round |
+| Most relays of a lane are silent beyond that number, or claim to lack most bundles | The stall of three steps, then a third of the slices in each round |
 | A follower lacks the plan, the parent or a term | The owner hedge, once the leader's slices are done. It [needed a cut](../bugs/protocol/late-owner-needs-every-cut.md) before. |
 | The leader as a relay lacks parts | Other senders after one stall |
 | Anything else | The refusal after ten stalls |

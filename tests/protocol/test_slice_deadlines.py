@@ -90,3 +90,18 @@ def test_two_paused_workers_of_each_group_and_their_relays_cause_no_stall(seed):
     simulation.inject_fault(Fault("pause", 0, "plan", tuple(names), 60))
     finish_simulation(simulation)
     assert max(list_delays(simulation)) < STALL_STEP_COUNT / 2
+
+
+def test_paused_workers_whose_relays_have_most_slices_cause_no_stall():
+    simulation = Simulation(replace(HOSTED_RELAYS, segment_count=5))
+    step = run_until_planned(simulation, FAULT_VERSION)
+    relay_names = step.routes.list_relays()
+    names = []
+    for group in step.attempt.placement.groups:
+        names += [m.name for m in group if f"{m.name}/relay" in relay_names][:2]
+    assert 2 * len(names) > len(relay_names)
+    simulation.inject_fault(Fault("pause", 0, "plan", tuple(f"{n}/relay" for n in names), 60))
+    simulation.run_until(lambda: "upload" in step.milestones)
+    seconds = step.milestones["upload"] - step.milestones["compute"]
+    assert seconds < step.attempt.timings.stall_seconds / 4
+    finish_simulation(simulation)

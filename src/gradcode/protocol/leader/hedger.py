@@ -235,15 +235,24 @@ class Hedger:
         return sent_at if routes.may_be_withheld(lane, index) else inf
 
     def _list_silent_relays(self, watch: Watch) -> set[str]:
-        """Return the asked relays without any frame in this attempt, if most of the lane has one.
+        """Return the asked relays without any frame in this attempt, unless the network may fail.
 
-        Silence does not depend on the owner, so it is no excuse that most of a cohort is late.
+        It works if most relays of the lane have been heard, or if some relay has and the others
+        may all belong to the stragglers that the lane's groups tolerate.
         """
-        routes, lane = self._routes, watch.lane.index
-        heard_names = routes.delivering_relays | self._replying_relays | {LEADER}
-        names = {route.sources[lane][0] for route in routes.routes} - {LEADER}
-        is_lane_heard = 2 * len(names & heard_names) > len(names)
-        return watch.backlogs.keys() - heard_names if is_lane_heard else set()
+        routes, lane = self._routes, watch.lane
+        heard_names = routes.delivering_relays | self._replying_relays
+        names = {route.sources[lane.index][0] for route in routes.routes} - {LEADER}
+        unheard_names = names - heard_names
+        group_count = len({bundle.group for bundle in lane.bundles})
+        are_stragglers = (
+            bool(heard_names)
+            and len(unheard_names) <= group_count * self._attempt.spec.config.coding.max_stragglers
+            and all(name.endswith(HOSTED_RELAY_SUFFIX) for name in unheard_names)
+        )
+        if are_stragglers or 2 * len(unheard_names) < len(names):
+            return watch.backlogs.keys() - heard_names - {LEADER}
+        return set()
 
     def _reorder_withheld_term(self, watch: Watch, index: int) -> None:
         """Hedge a term whose relay has had the time to send it, although most others are late."""
