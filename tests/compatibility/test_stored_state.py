@@ -48,7 +48,6 @@ ESTIMATED_RUNS = [
         for release, run in product(ESTIMATING_RELEASES, ["pytorch_history", "class_weights"])
     ),
     ("0.4.1", "calendar"),
-    ("0.4.1", "weekly"),
     # They have backward hooks, or a Lightning hook that is not called.
     pytest.param("0.4.1", "clipping_hooks", marks=LONG_TORCH_MARKS),
     pytest.param("0.4.1", "hooks", marks=LONG_TORCH_MARKS),
@@ -160,7 +159,17 @@ def test_original_command_resumes_the_run(digests, run, options):
 @pytest.mark.parametrize(("release", "run"), ESTIMATED_RUNS)
 @pytest.mark.long
 def test_original_command_resumes_a_run_with_estimated_inputs(digests, run):
-    test_original_command_resumes_the_run(digests, run, ["--data=weekly-sums"] * (run == "weekly"))
+    test_original_command_resumes_the_run(digests, run, [])
+
+
+@pytest.mark.parametrize("release", ["0.4.1"])
+@pytest.mark.long
+def test_job_on_a_dataset_with_planned_rows_resumes_and_replays(digests):
+    """The job stores the absolute path of its dataset, which the resume replaces."""
+    test_original_command_resumes_the_run(digests, "weekly", ["--data=weekly-sums"])
+    report = verify_directory(Path("weekly"), 1, None, None, lambda version: None)
+    assert (report.first_version, report.last_version) == (1, RESUMED_VERSION)
+    assert not report.violations
 
 
 @pytest.mark.parametrize("release", ESTIMATING_RELEASES)
