@@ -248,7 +248,8 @@ def run_sequence(seed, plan_location, directory, prepare_earlier=prepare_with_pl
             is_unchanged = pointer == (pointer_file.exists() and pointer_file.read_bytes())
             return "refused" if is_unchanged else "wrong", f"delivery {index}: {error}"
         listed_rows = [row for name in sorted(file_rows) for row in file_rows[name]]
-        expected = oracle.compute_values(plan if plan_location == "separate" else listed_rows)
+        covariate_rows = {"separate": plan, "listed": listed_rows, "mixed": []}[plan_location]
+        expected = oracle.compute_values(covariate_rows)
         actual = read_values(location, config, expected.shape[2], str(directory / "join"))
         if len(cells := np.argwhere(~np.isclose(actual, expected, equal_nan=True))):
             cell = tuple(cells[0].tolist())

@@ -138,6 +138,15 @@ def test_stored_plan_is_removed_only_with_a_covariate_table_and_its_current_peri
     assert count_promotion_days("dataset", "plan.csv") == [[1, 0]] * 2
 
 
+def test_stored_plan_within_the_current_period_needs_a_covariate_table():
+    prepare_as_release_0_4_1(write_days("export.csv", "ab", range(71), range(71, 77), [72]))
+    table = write_days("week.csv", "ab", [70], [])
+    assert_refused("planned 'x'.*covariate_paths", table, "--replace")
+    write_days("plan.csv", "ab", [], [])
+    run_prepare(table, "--replace", LISTED_PLAN)
+    assert count_promotion_days("dataset", "plan.csv") == [[0, 0]] * 2
+
+
 def test_summed_file_with_planned_rows_may_stay_in_its_directory(caplog):
     Path("tables").mkdir()
     write_days("tables/0.csv", "ab", range(70), range(70, 84), [72])

@@ -260,8 +260,11 @@ class GroupWriter:
         is_planned = (plan.start <= indices) & (indices < plan.stop)
         has_values = ~np.isnan(old_planes[1 : layout.channel_count]) & is_planned
         has_sum = ~np.isnan(old_planes[0])
-        for name, has_value in zip(self._settings.config.future_columns, has_values, strict=True):
-            if name not in plan.table_columns and (is_lost := has_value & ~has_sum).any():
+        config = self._settings.config
+        for name, has_value in zip(config.future_columns, has_values, strict=True):
+            # Beside a sum, a value of a past column is no plan.
+            is_lost = has_value & ~(has_sum & (name in (config.past_columns or ())))
+            if name not in plan.table_columns and is_lost.any():
                 texts = f"a planned {name!r} in the dataset for", STORED_PLAN_ADVICE
                 self._raise_cell_error(int(is_lost.argmax()), start, length, *texts, DatasetError)
         is_replaced = ~np.isnan(targets) & self._settings.overlap.match_replaced_indices(indices)

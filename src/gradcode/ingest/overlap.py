@@ -51,7 +51,7 @@ UNSUMMED_ADVICE = (
 )
 STORED_PLAN_ADVICE = (
     "an append removes the planned rows that release 0.4.1 or earlier stored, so first list a "
-    "table with that column in data.covariate_paths"
+    "table with that column in data.covariate_paths. It may have no rows"
 )
 MIXED_PERIOD_ADVICE = (
     "release 0.4.1 or earlier stored them. Run `gradcode prepare TABLE DATASET --append --replace "
