@@ -108,6 +108,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The forecaster](design/forecaster.md)
 - [Covariate tables, defaults and declared closures](design/covariate-tables.md)
 - [Keeping the records of planned rows](design/planned-rows-comparison.md)
+- [Plans belong in covariate tables](design/plans-in-covariate-tables.md)
 - [Future covariates on small tables](design/covariate-effects.md)
 - [A quasi-likelihood regression for the covariate effects](design/likelihood-model.md)
 - [Changes of level](design/level-changes.md)
@@ -240,7 +241,6 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A slow restore of the authority withdrew its tokens for good (open in part)](bugs/security/restore-withdraws-live-tokens.md)
 - [A leader that lost 10 to 30% of its packets keeps the lease (open)](bugs/storage/lossy-leader-keeps-its-lease.md)
 - [An operator's old key stayed valid after a new enrollment (open in part)](bugs/security/operator-keeps-old-key.md)
-- [The records of planned rows took ten times the memory of an append (open: the refusal above their limit)](bugs/data/planned-rows-exceed-memory-limit.md)
 - [A monthly lane that rose or reopened was forecast at its former level (open in part)](bugs/forecaster/monthly-rise-or-reopening-is-missed.md)
 - [An hourly table misses a weekly peak of two hours (open)](bugs/forecaster/short-weekly-peak-is-missed.md)
 - [After a spike, the leader computes the bundles of a DIANA job (open)](bugs/protocol/spike-stays-in-diana-reference.md)
@@ -252,13 +252,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [After an address exchange, one revocation bars both addresses (open in part)](bugs/security/revocation-bars-exchanged-address.md)
 - [An interrupted `submit` keeps the inputs of later jobs for a day (open)](bugs/storage/interrupted-submit-keeps-later-inputs.md)
 - [A lane that began on 31 May got one day's volume for June (open in part)](bugs/forecaster/first-period-of-launch-is-partial.md)
-- [An extended plan file overwrites the actual covariates of skipped files (open)](bugs/data/extended-plan-overwrites-actual-values.md)
-- [In a growing directory, each Monday's file deleted that week's plan (open in part)](bugs/data/first-target-deletes-plan.md)
-- [Under `replace`, a new day beside a correction replaced the sum of its week (open in part)](bugs/data/new-day-beside-correction-replaces-its-week.md)
-- [With a plan of several weeks, an append wrote 170 times its size, and exceeds `--memory-mb` (open in part)](bugs/data/planned-rows-inflate-appends.md)
-- [The second half of a week's plan replaced the first (open in part)](bugs/data/second-half-of-plan-replaces-first.md)
 - [A seasonal weekly lane was forecast as 0 for its next season (open in part)](bugs/forecaster/weekly-off-season-is-taken-for-a-stop.md)
-- [With sums, a first night skipped a file that had returned to its earlier bytes (open in part)](bugs/operations/first-night-skips-reverted-file-of-sums.md)
 - [A gradient hook clips at the shard count times its limit (open in part)](bugs/pytorch/gradient-hook-gets-a-scaled-gradient.md)
 - [An uncalled Lightning hook that runs a pass is accepted (open in part)](bugs/pytorch/lightning-hook-runs-a-pass.md)
 - [A Lightning warm start loads its weights after the starting hooks (open in part)](bugs/pytorch/lightning-warm-start-follows-the-starting-hooks.md)
@@ -267,18 +261,25 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [On a full disk, etcd can lack the room to restart for a minute (open)](bugs/storage/etcd-restarts-without-room-for-its-log.md)
 - [The horizon's last time step ignores the covariate of the next one (open)](bugs/forecaster/last-step-ignores-next-covariate.md)
 - [An hourly lane lost its weekly peak day for four weeks after its volume tripled (open in part)](bugs/forecaster/rise-hides-weekly-peak.md)
-- [A week whose whole plan a replacing export withdraws keeps its mean (open)](bugs/data/withdrawn-week-keeps-its-mean.md)
-- [After a plan that keeps its elapsed days is extended, nights refuse the week's shipments (open)](bugs/operations/extended-plan-blocks-rest-of-week.md)
 - [A `torch.func` transform disabled the checks of loss weights (open in part)](bugs/pytorch/function-transform-disables-the-loss-checks.md)
 - [An uncalled hook that ends a submodule's evaluation mode is accepted (open)](bugs/pytorch/lightning-hook-ends-the-evaluation-mode-of-a-submodule.md)
 - [A ranking within each sample is refused if its keys are not sample-major (open)](bugs/pytorch/ranking-of-transposed-keys-is-refused.md)
-- [After an upgrade, an idle series' remaining plan is refused (open)](bugs/data/idle-series-plan-is-refused-after-upgrade.md)
-- [A replacing export erases the elapsed days of a plan that is an earlier table (open)](bugs/operations/export-erases-earlier-plan-table.md)
 
 ### Fixed or refuted
 
 #### Data
 
+- [The records of planned rows took ten times the memory of an append](bugs/data/planned-rows-exceed-memory-limit.md)
+- [An extended plan file overwrites the actual covariates of skipped files](bugs/data/extended-plan-overwrites-actual-values.md)
+- [In a growing directory, each Monday's file deleted that week's plan](bugs/data/first-target-deletes-plan.md)
+- [With a plan of several weeks, an append wrote 170 times its size, and exceeds `--memory-mb`](bugs/data/planned-rows-inflate-appends.md)
+- [The second half of a week's plan replaced the first](bugs/data/second-half-of-plan-replaces-first.md)
+- [A week whose whole plan a replacing export withdraws keeps its mean](bugs/data/withdrawn-week-keeps-its-mean.md)
+- [After a plan that keeps its elapsed days is extended, nights refuse the week's shipments](bugs/operations/extended-plan-blocks-rest-of-week.md)
+- [After an upgrade, an idle series' remaining plan is refused](bugs/data/idle-series-plan-is-refused-after-upgrade.md)
+- [A replacing export erases the elapsed days of a plan that is an earlier table](bugs/operations/export-erases-earlier-plan-table.md)
+- [Under `replace`, a new day beside a correction replaced the sum of its week](bugs/data/new-day-beside-correction-replaces-its-week.md)
+- [With sums, a first night skipped a file that had returned to its earlier bytes](bugs/operations/first-night-skips-reverted-file-of-sums.md)
 - [A plan was refused after a history that ended within a week](bugs/data/plan-after-unplanned-week-is-refused.md)
 - [A plan was refused while one series had no target in the current week](bugs/data/idle-series-blocks-plan-table.md)
 - [A window that starts inside a week's first day dropped that day's earlier rows](bugs/data/rows-18-window-inside-first-day-of-week.md)
