@@ -572,6 +572,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 
 - [3.13: without a majority, the page gave the version of its last view](bugs/monitoring/page-without-majority-shows-old-version.md)
 - [3.15, 3.16, 8.9: pages misstated a job's history, and a backtest's page lacked labels](bugs/monitoring/pages-misstate-history.md)
+- [Pages and reports named the wrong cause, or none](bugs/monitoring/pages-name-the-wrong-cause.md)
 - [S13: the status page did not name a late relay](bugs/monitoring/s13-late-relay-is-not-named.md)
 - [M1: slow saves were shown as the optimizer](bugs/monitoring/m1-slow-saves-shown-as-optimizer.md)
 - [M2: a slow dataset was shown as fingerprints and audits](bugs/monitoring/m2-slow-dataset-shown-as-audit.md)
