@@ -66,6 +66,8 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Copies of the totals wait for the update](design/deferred-copies.md)
 - [A worker's CPU and memory in one step](design/worker-step.md)
 - [Two vectors of weights, and undo logs](design/worker-memory.md)
+- [A limit on the gradients that a worker holds](design/gradient-capacity.md)
+- [The simulated step, and the scheduler's share of it](design/simulated-step.md)
 - [The scale rule](design/scale-rule.md)
 - [Finer scales for a useless bound](design/scale-refinement.md)
 - [The DIANA reference](design/diana-reference.md)

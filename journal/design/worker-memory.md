@@ -76,7 +76,4 @@ now packs the oldest with the Rice code of the sums. For normal values with a de
 A limit of two gradients would bring a worker at 200M from the 3.6 GB measured on 48 machines to about 3.1 GB, but
 add a tenth to the CPU time of each audit, which limits that job. So the limit leaves it seven.
 
-## Not tried
-
-- Drop gradients that are already attested while more than six are held, and compute them again if a
-  correction draws a new key. That would bound a shrunken fleet, and slow its corrections.
+[gradient-capacity.md](gradient-capacity.md) bounds the gradients of a shrunken fleet.

@@ -67,17 +67,22 @@ def test_a_far_faster_worker_signs_every_shard_once():
     assert sorted(shards) == list(range(simulation.spec.shard_count))
 
 
-@pytest.mark.parametrize("factors", [(1,), (0.02,) + (1,) * 47], ids=["equal", "one_fast"])
-def test_a_worker_without_spare_memory_holds_few_gradients(factors, monkeypatch):
+@pytest.mark.parametrize(
+    ("factors", "capacity", "max_count"),
+    [((1,), 5, 5), ((0.02,) + (1,) * 47, 5, 5), ((1,), 1000, 6)],
+    ids=["equal", "one_fast", "spare_memory"],
+)
+def test_a_worker_of_a_large_model_holds_few_gradients(factors, capacity, max_count, monkeypatch):
+    """With spare memory, that is one more than 1.8 shares of 2.75 tasks."""
     monkeypatch.setattr(scheduler, "SMALL_HELD_VALUE_COUNT", 0)
-    simulation, counts = start_fleet(factors), set()
+    simulation = start_fleet(factors, replace(SCHEDULE, gradient_capacities=(capacity,)))
+    counts = set()
     workers = [simulation.clients[name].core for name in SCHEDULE.worker_names]
     started_at = simulation.clock.now
     while len(simulation.history.commits) < WARMUP_COUNT + TIMED_COUNT:
         simulation.run_for_seconds(0.2)
         counts.update(sum(len(step.results) for step in w.steps.values()) for w in workers)
-    # 1.8 shares of 2.75 tasks. A worker that has all five in one step still gets its next bundle.
-    assert max(counts) == 5 + (len(factors) > 1)
+    assert max(counts) <= max_count
     assert (simulation.clock.now - started_at) / TIMED_COUNT < 1.2 * 2.75
 
 

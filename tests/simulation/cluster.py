@@ -258,11 +258,13 @@ class Simulation:
         return name not in self._faulty_names
 
     def _run_autoscaler(self) -> None:
-        """Keep the least number of honest workers with which no group waits."""
+        """Keep the least number of honest workers with which no step waits."""
         honest_count = sum(
             isinstance(client, WorkerProcess) and client.is_alive and self._is_honest(name)
             for name, client in self.clients.items()
         )
         for _ in range(self.spec.group_count * self.spec.min_group_size - honest_count):
+            self.add_worker()
+        if "have the memory" in (self.leader.core.pipeline.wait_reason or ""):
             self.add_worker()
         self.clock.call_later(AUTOSCALER_INTERVAL_SECONDS, self._run_autoscaler)

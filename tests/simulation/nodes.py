@@ -4,6 +4,8 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from gradcode.common.hashing import Buffer
 from gradcode.nodes.worker.node import DRAIN_SECONDS, TICK_SECONDS
 from gradcode.pki.credentials import Identity
@@ -101,6 +103,9 @@ class WorkerProcess(ClientProcess):
         self.channel: Channel = simulation.channel
         self.fetcher = Fetcher(self, lambda *request: self.core.send_request(*request))
         self.core = simulation.create_worker_core(self)
+        capacities, index = simulation.schedule.gradient_capacities, int(self.name.split("-")[-1])
+        self.gradient_capacity = self.core.gradient_capacity = capacities[index % len(capacities)]
+        self.reported_capacity = self.gradient_capacity
         initial = simulation.initial
         self.core.store.weights[initial.weights_id] = initial.state.weights.copy()
         self._is_tick_scheduled = False
@@ -124,6 +129,10 @@ class WorkerProcess(ClientProcess):
         seconds = min(self.simulation.schedule.shard_seconds, DRAIN_SECONDS)
         self.call_later(seconds, partial(self.simulation.crash_client, self, 0))
 
+    def count_gradients(self) -> int:
+        steps = self.core.steps.values()
+        return len({(id(step.results), shard) for step in steps for shard in step.results})
+
     def count_threads(self, executor) -> int:
         return 2
 
@@ -133,6 +142,10 @@ class WorkerProcess(ClientProcess):
         if executor != "gradient":
             super().submit(executor, function, callback)
             return
+        is_full = self.count_gradients() >= self.gradient_capacity
+        assert not (is_full and self.simulation._is_honest(self.name)), (
+            f"{self.name} is out of memory"
+        )
         for weights_id, weights in self.core.store.weights.items():
             if weights_id not in self.simulation.weights:  # The worker overwrites its vector.
                 self.simulation.weights[weights_id] = weights.copy()
@@ -183,7 +196,8 @@ class WorkerProcess(ClientProcess):
                 fields = (self.simulation.spec.job_id, "probe", seconds, "simulated")
                 weights_ids = self.core.store.list_known_ids()
                 versions = self.core.list_spent_versions()
-                self.send(LEADER, Probe(*fields, weights_ids=weights_ids, spent_versions=versions))
+                probe = Probe(*fields, weights_ids=weights_ids, spent_versions=versions)
+                self.send(LEADER, replace(probe, gradient_capacity=self.reported_capacity))
         self._schedule_tick()
 
     def _schedule_tick(self) -> None:

@@ -49,7 +49,7 @@ FOLLOWER_ALIASES = ("follower-0", "follower-1")
 BUDGETS_AND_PRIMES = ((8.5, 251), (8.5, 251), (4, 61), (4.5, 61), (6, 61), (13, 4093), (24, 251))
 FIRST_METADATA_SEED = 1_000_000  # From this seed on, a job has gradient metadata.
 FIRST_CHURN_SEED = 4_000_000  # From this seed on, much of the fleet leaves and joins.
-MERGED_SHARE = 0.25  # Of the schedules.
+MERGED_SHARE, LOW_MEMORY_SHARE = 0.25, 0.2  # Of the schedules.
 # Idle; twice with a sum beyond the prime's range; beyond the range of a quantized value.
 AMPLITUDES = (0.0, 12.0, 40.0, 3000.0)
 
@@ -95,6 +95,7 @@ class Schedule:
     # Faults of the fault file, which run in the faulty state machines. They name their nodes.
     behaviors: tuple[Lie | Collude | Stop | RelayFault, ...] = ()
     liar_compute_factor: float = 1.0  # Of a liar's computations.
+    gradient_capacities: tuple[int, ...] = (1000,)  # Of the workers, in rotation.
 
     @property
     def worker_names(self) -> list[str]:
@@ -274,7 +275,15 @@ def draw_schedule(seed: int) -> Schedule:
     )
     schedule = _draw_follower_faults(schedule, random)
     schedule = _draw_merges(schedule, random) if random.random() < MERGED_SHARE else schedule
-    return _draw_churn(schedule, random) if seed >= FIRST_CHURN_SEED else schedule
+    schedule = _draw_churn(schedule, random) if seed >= FIRST_CHURN_SEED else schedule
+    return draw_capacities(schedule, random) if random.random() < LOW_MEMORY_SHARE else schedule
+
+
+def draw_capacities(schedule: Schedule, random: Random) -> Schedule:
+    """Give the workers so little memory that a bundle of the smallest fleet just fits."""
+    least_count = schedule.shards_per_group + 1
+    counts = [least_count + random.choice((0, 0, 1, least_count, 1000)) for _ in range(3)]
+    return replace(schedule, gradient_capacities=tuple(counts))
 
 
 def _enlarge_job(schedule: Schedule, random: Random) -> Schedule:

@@ -170,6 +170,8 @@ def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
         },
         "Memory and disk per node (estimates)": {
             "worker memory": format_bytes(resources.worker_memory_bytes),
+            "least worker memory": format_bytes(resources.least_worker_memory_bytes)
+            + " with its relay",
             "relay memory": format_bytes(resources.relay_memory_bytes),
             "coordinator memory": f"{format_bytes(resources.leader_memory_bytes)} as leader, "
             f"{format_bytes(resources.follower_memory_bytes)} as follower",

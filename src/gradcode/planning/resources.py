@@ -8,7 +8,6 @@ from msgspec import Struct
 
 from gradcode.common.formatting import format_bytes
 from gradcode.common.limits import get_available_memory
-from gradcode.compression.quantizer import choose_storage_type
 from gradcode.errors import InputError
 from gradcode.jobs.retention import (
     count_kept_files,
@@ -21,42 +20,49 @@ from gradcode.planning.workload import Workload, measure_workload
 from gradcode.protocol.evidence.recomputer import MAX_CACHED_BYTES
 from gradcode.protocol.leader.scheduler import MAX_HELD_SHARES
 from gradcode.protocol.manifests import count_retained_updates
-from gradcode.protocol.messages import MAX_UNSAVED_STEPS
-from gradcode.protocol.worker.packed_shards import MAX_UNPACKED_BYTES
+from gradcode.protocol.messages import MAX_UNSAVED_STEPS, MIN_GRADIENT_CAPACITY
+from gradcode.protocol.worker.memory import estimate_gradient_bytes, estimate_required_bytes
 from gradcode.protocol.worker.versions import VECTOR_COUNT
 from gradcode.schema.job import JobSpec
 from gradcode.tasks.forecaster.network import choose_block_count
 from gradcode.training.optimizer import count_resident_vectors
-
-PACKED_SHARD_BYTES = 0.35  # Per parameter.
 
 
 class Resources(Struct, frozen=True):
     """Bytes per node. A worker's relay is not included in the worker's figure."""
 
     worker_memory_bytes: int
+    least_worker_memory_bytes: int  # With its relay. It then signs its audits in waves.
     relay_memory_bytes: int
     leader_memory_bytes: int
     follower_memory_bytes: int
     coordinator_disk_bytes: int  # Without the dataset.
 
 
-def _estimate_worker_bytes(spec: JobSpec, work: Workload) -> float:
+def _estimate_worker_bytes(spec: JobSpec, work: Workload, gradient_bytes: float) -> float:
     parameter_count = spec.inputs.parameter_count
-    shard_bytes = choose_storage_type(spec).itemsize * parameter_count
-    retained_count = ceil(MAX_HELD_SHARES * work.copies_per_worker)
-    critical_count = ceil(work.critical_per_worker)
-    # A full quota of the audited step, the next step's bundle, and one that replaces a late copy.
-    shard_count = max(retained_count, critical_count) + critical_count + 1
     vector_count = VECTOR_COUNT + (4 if spec.config.model.factory else 0)
     # Two messages, and three updates: two as undo logs, and one that is arriving.
     stream_bytes = 2 * work.message_bytes + MAX_UNSAVED_STEPS * work.update_bytes
-    # One gradient is being packed while the next is computed.
-    unpacked_count = min(shard_count, MAX_UNPACKED_BYTES // shard_bytes + 2)
-    packed_bytes = (shard_count - unpacked_count) * PACKED_SHARD_BYTES * parameter_count
-    gradient_bytes = unpacked_count * shard_bytes + packed_bytes
     join_test_bytes = 3 * 4 * parameter_count  # Two copies of the weights, and a float gradient.
     return max(vector_count * 4 * parameter_count + gradient_bytes + stream_bytes, join_test_bytes)
+
+
+def _count_held_gradients(work: Workload) -> int:
+    """Return a full quota of the audited step, and the next step's bundle."""
+    critical_count = ceil(work.critical_per_worker)
+    return max(ceil(MAX_HELD_SHARES * work.copies_per_worker) + 1, critical_count) + critical_count
+
+
+def _estimate_least_worker_bytes(spec: JobSpec, work: Workload, relay_bytes: float) -> float:
+    """Return the memory with which a worker reports room for its bundle and one audit."""
+    gradient_count = ceil(work.critical_per_worker) + 1
+    if gradient_count <= MIN_GRADIENT_CAPACITY:
+        gradient_bytes = estimate_gradient_bytes(spec, MIN_GRADIENT_CAPACITY)
+        return _estimate_worker_bytes(spec, work, gradient_bytes) + relay_bytes
+    vector_count = 1 + (4 if spec.config.model.factory else 0)  # After the join test.
+    required_bytes = estimate_required_bytes(spec, gradient_count)
+    return vector_count * 4 * spec.inputs.parameter_count + required_bytes
 
 
 def _estimate_activation_bytes(spec: JobSpec, costs: Costs) -> float:
@@ -81,7 +87,9 @@ def estimate_resources(
     state_bytes = (costs.state_bytes + 4 * reference_count) * parameter_count
     framework_bytes = costs.torch_base_bytes if config.model.factory else 0
     activation_bytes = _estimate_activation_bytes(spec, costs)
-    worker_bytes = _estimate_worker_bytes(spec, work) + activation_bytes
+    gradient_bytes = estimate_gradient_bytes(spec, _count_held_gradients(work))
+    worker_bytes = _estimate_worker_bytes(spec, work, gradient_bytes) + activation_bytes
+    worker_base_bytes = costs.worker_base_bytes + framework_bytes
 
     # Whoever decodes the messages keeps them until their step is verified.
     part_bytes = MAX_UNSAVED_STEPS * work.sender_count * work.message_bytes
@@ -113,8 +121,10 @@ def estimate_resources(
     kept_version_count, snapshot_count = count_kept_files(config.storage, steps)
     disk_bytes = kept_version_count * payload_bytes + snapshot_count * state_bytes
     disk_bytes += estimate_best_weights_space(spec)
+    least_bytes = _estimate_least_worker_bytes(spec, work, 0 if fleet.relay_count else relay_bytes)
     return Resources(
-        worker_memory_bytes=int(costs.worker_base_bytes + framework_bytes + worker_bytes),
+        worker_memory_bytes=int(worker_base_bytes + worker_bytes),
+        least_worker_memory_bytes=int(worker_base_bytes + activation_bytes + least_bytes),
         relay_memory_bytes=int(relay_bytes),
         leader_memory_bytes=int(leader_bytes),
         follower_memory_bytes=int(follower_bytes),

@@ -16,6 +16,8 @@ KEY_PREFIX_SIZE = 8
 DIGEST_SIZE = 16
 # One step computes while its parent is verified and its grandparent is saved.
 MAX_UNSAVED_STEPS = 3
+# The join test takes as much memory: a float32 gradient, and a quantized one.
+MIN_GRADIENT_CAPACITY = 5
 BUDGETED_JOB_COUNT = 1024  # A worker or a relay keeps the byte counts of this many jobs.
 
 Bounds = tuple[int, int]  # The start and the stop of a range.
@@ -84,7 +86,7 @@ class Probe(Message, frozen=True):
     is_unavailable: bool = False  # The job's inputs cannot be read now. Another probe will follow.
     machine: dict[str, str] = {}  # JobResources.machine, which may differ from the leader's.
     weights_ids: tuple[str, ...] = ()  # The weights that the worker holds.
-    spare_bytes: int = 0  # For further gradients, if it is faster than the other workers.
+    gradient_capacity: int = MIN_GRADIENT_CAPACITY  # How many quantized shards it can hold.
     spent_versions: tuple[int, ...] = ()  # For which it has sent VersionBudgetSpent.
 
     @property
@@ -257,6 +259,9 @@ class Assign(Message, frozen=True):
 
     tasks: tuple[Task, ...]
     live_steps: tuple[bytes, ...]
+    # The gradients that it may drop to make room: by step_id and shard, and those of whole steps.
+    released: tuple[tuple[bytes, int], ...] = ()
+    ended_steps: tuple[bytes, ...] = ()
 
 
 class Progress(Message, frozen=True):

@@ -13,7 +13,6 @@ from contextlib import suppress
 from functools import lru_cache, partial
 
 import numpy as np
-import psutil
 from msgspec.structs import replace
 
 from gradcode._native import get_instruction_set
@@ -51,6 +50,7 @@ from gradcode.protocol.messages import (
 )
 from gradcode.protocol.worker.core import WorkerCore
 from gradcode.protocol.worker.fetcher import Fetcher
+from gradcode.protocol.worker.memory import compute_gradient_capacity
 from gradcode.protocol.worker.versions import VECTOR_COUNT
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec, redact_dataset_location
@@ -64,8 +64,6 @@ DELAY_REPORT_INTERVAL_SECONDS = 3.0
 MIN_FREE_DELAY_SECONDS = 0.05
 TICK_SECONDS = 0.02  # While a download is in progress.
 DRAIN_SECONDS = 1.0
-SPARE_MEMORY_FRACTION = 0.25
-WORKING_BYTES_PER_PARAMETER = 16  # Of a worker with its relay and an equal share of the gradients.
 MIN_RELOAD_SECONDS, MAX_RELOAD_SECONDS = 5.0, 600.0  # After a failed load of the job.
 
 
@@ -76,13 +74,6 @@ def _free_job_memory(job: weakref.ref[JobResources], retry_seconds: float) -> No
     if job() is not None:
         loop = asyncio.get_running_loop()
         loop.call_later(retry_seconds, _free_job_memory, job, 2 * retry_seconds)
-
-
-def measure_spare_bytes(parameter_count: int) -> int:
-    """Return the memory for further gradients. A new worker has not allocated its buffers yet."""
-    usable_bytes = get_available_memory() + psutil.Process().memory_info().rss
-    free_bytes = max(usable_bytes - WORKING_BYTES_PER_PARAMETER * parameter_count, 0)
-    return int(SPARE_MEMORY_FRACTION * free_bytes)
 
 
 class Worker(Network):
@@ -248,8 +239,7 @@ class Worker(Network):
 
     def _send_probe(self, probe: Probe) -> None:
         weights_ids = self._core.store.list_known_ids() if self._core else ()
-        spare_bytes = measure_spare_bytes(self._spec.inputs.parameter_count) if self._spec else 0
-        probe = replace(probe, weights_ids=weights_ids, spare_bytes=spare_bytes)
+        probe = replace(probe, weights_ids=weights_ids)
         versions = self._core.list_spent_versions() if self._core else ()
         self.send_frame(LEADER, replace(probe, spent_versions=versions))
 
@@ -306,6 +296,7 @@ class Worker(Network):
                 description,
                 checks=result.checks,
                 machine=job.machine,
+                gradient_capacity=compute_gradient_capacity(spec, get_available_memory()),
             )
             return job, compute_parallel_digest(weights.data), weights, probe
 
@@ -325,6 +316,7 @@ class Worker(Network):
             self._probe = Probe(spec.job_id, "", 0.0, description, error)
             return
         self._core = self.create_core(self._environment, job)
+        self._core.gradient_capacity = self._probe.gradient_capacity
         self._core.version_bytes = self._get_version_bytes(spec.job_id)
         self._core.store.weights[weights_id] = weights
         self._core.set_directory(self._directory)

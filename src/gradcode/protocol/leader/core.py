@@ -414,7 +414,7 @@ class LeaderCore:
             self._environment.send(member.name, dismissal)
             self._remove_member(member.name, "incompatible", cause)
         else:
-            member.is_compatible, member.spare_bytes = True, max(probe.spare_bytes, 0)
+            member.is_compatible, member.gradient_capacity = True, probe.gradient_capacity
             if self._complete_offer != self._offer:
                 self._environment.send(member.name, self._complete_offer)
             member.has_synced = pipeline.saved.weights_id in probe.weights_ids

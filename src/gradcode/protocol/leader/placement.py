@@ -10,10 +10,12 @@ from dataclasses import dataclass, field
 from itertools import chain
 from math import ceil
 
+from gradcode.common.formatting import format_bytes
 from gradcode.common.hashing import derive_seed
 from gradcode.protocol.leader.fleet import Fleet, Member, find_majority_site
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX, LEADER
 from gradcode.protocol.relay.budget import get_payload_budget
+from gradcode.protocol.worker.memory import estimate_required_bytes
 from gradcode.schema.job import JobSpec
 from gradcode.verification.rule import GroupHistories
 
@@ -74,17 +76,38 @@ def select_group_members(
         if is_responsive and member.group_key in groups:
             rank = (not fleet.is_dependable(member.name, now)) + 2 * (not member.has_synced)
             ranked[groups[member.group_key]].append((rank, member))
-    # A group uses workers on probation, or still without weights, only if it lacks others.
     least_count = spec.code.stripe_count + spec.config.coding.max_stragglers
-    least_count, result = max(least_count, spec.min_group_size), []
+    least_count, preferred, everyone = max(least_count, spec.min_group_size), [], []
     for group, entries in enumerate(ranked):
         if len(entries) < spec.min_group_size:
             count = spec.min_group_size
             return f"group {group} has {len(entries)} workers and needs at least {count}"
+        entries.sort(key=lambda entry: _draw_order(spec.config.seed, entry[1]))
         worst_rank = sorted(rank for rank, _ in entries)[:least_count][-1]
-        members = [member for rank, member in entries if rank <= worst_rank]
-        result.append(sorted(members, key=lambda m: _draw_order(spec.config.seed, m)))
-    return result
+        preferred.append([member for rank, member in entries if rank <= worst_rank])
+        everyone.append([member for _, member in entries])
+    # A step uses workers on probation, or still without weights, only if it lacks others.
+    if _find_memory_shortage(spec, preferred) is None:
+        return preferred
+    return _find_memory_shortage(spec, everyone) or everyone
+
+
+def _find_memory_shortage(spec: JobSpec, groups: Sequence[Sequence[Member]]) -> str | None:
+    """Return why a step must wait. So few workers suffice that no false report can cause that."""
+    lengths = [get_bundle_length(spec, group, groups) for group in range(len(groups))]
+    count = sum(
+        member.gradient_capacity > length
+        for members, length in zip(groups, lengths, strict=True)
+        for member in members
+    )
+    if count >= spec.min_group_size:
+        return None
+    size = format_bytes(estimate_required_bytes(spec, min(lengths) + 1))
+    return (
+        f"{count} of {sum(map(len, groups))} workers have the memory for a bundle of "
+        f"{min(lengths)} shards, which needs {size} free after the join test; add workers, or "
+        "restart them with more memory"
+    )
 
 
 def _draw_order(seed: int, member: Member) -> tuple[int, str]:
@@ -100,6 +123,12 @@ def count_bundles(spec: JobSpec, shard_count: int, member_count: int) -> int:
         return 1
     size = ceil(shard_count / max(member_count // spec.contributor_count, 1))
     return ceil(shard_count / size)
+
+
+def get_bundle_length(spec: JobSpec, group: int, groups: Sequence[Sequence[Member]]) -> int:
+    """Return how many shards the largest bundle of group has."""
+    shard_count = len(spec.get_served_shards(group, len(groups)))
+    return ceil(shard_count / count_bundles(spec, shard_count, len(groups[group])))
 
 
 def form_bundles(

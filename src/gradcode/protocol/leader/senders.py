@@ -190,6 +190,14 @@ class Senders:
             if upload.senders.pop(name, None):
                 upload.former_senders.add(name)
 
+    def remove_holder(self, name: str, shard: int) -> None:
+        """The worker has released its gradient of shard, and so cannot send that bundle."""
+        upload = self.by_shard[shard]
+        if name in upload.holders:
+            upload.holders.remove(name)
+        if upload.senders.pop(name, None):
+            upload.former_senders.add(name)
+
     def exhaust_budget(self, name: str) -> None:
         """Replace a sender that reports a spent budget.
 
@@ -313,7 +321,7 @@ class Senders:
         tasks = self._attempt.tasks
         checksums, majority = tasks.checksums[shard], tasks.majority[shard]
         names = (*upload.senders, *upload.former_senders)
-        outvoted = [name for name in names if checksums.get(name) != majority]
+        outvoted = [name for name in names if checksums.get(name, majority) != majority]
         max_liars = self._attempt.spec.config.coding.max_liars
         if outvoted and list(checksums.values()).count(majority or b"") <= max_liars:
             return [name for name in outvoted if name not in upload.dissenters]
@@ -337,6 +345,8 @@ class Senders:
         names -= self._attempt.services.scheduler.list_overdue_names(self._attempt.tasks)
         names -= {*upload.holders, *pending}
         names = {name for name in names if size <= self._count_free_bytes(name)}
+        can_hold = self._attempt.services.scheduler.can_hold_bundle
+        names = {name for name in names if can_hold(name, upload.bundle.shards)}
         unused_names = {name for name in names if not self.ordered_bytes[name]}
         # Then an honest sender had no room for this message, and the others have sent as much.
         if upload.exhausted_count > self._attempt.spec.config.coding.max_colluders:

@@ -1,5 +1,6 @@
 """A worker's state machine: computes shards, then encodes and attests them on request."""
 
+import sys
 import threading
 from collections import Counter
 from collections.abc import Sequence
@@ -73,6 +74,7 @@ class WorkerStep:
     results: dict[int, ShardResult]  # Shared by all attempts with the same parent and scales.
     weights_cache: WeightsCache = field(default_factory=dict)  # Shared like results.
     is_acknowledged: bool = False
+    is_ended: bool = False  # The leader needs none of its results, but a new attempt may.
     orders: list[Encode] = field(default_factory=list)
     request: AttestationRequest | None = None
     reported: set[int] = field(default_factory=set)  # The results that this attempt knows of.
@@ -114,6 +116,7 @@ class WorkerCore:
             environment, job.numerics.optimizer, fetcher, name, self.send_request, self._advance
         )
         self.upload_count = 0  # Of the parts that are ordered and not yet queued.
+        self.gradient_capacity = sys.maxsize  # With the one that is being computed.
         self._fetcher = fetcher
         self._packer = ShardPacker(environment, job.layout)
         self._is_model_large = job.layout.parameter_count >= MIN_STREAMED_PARAMETER_COUNT
@@ -129,6 +132,7 @@ class WorkerCore:
         elif isinstance(message, Assign):
             self.tasks = message.tasks
             self._keep_steps(message.live_steps)
+            self._release_results(message)
             self._prefetch_batches()
         elif (step := self.steps.get(message.step_id)) is None:
             return
@@ -267,6 +271,31 @@ class WorkerCore:
             self._cancel_parts(ended)
             if any(has_addresses):
                 self._connect_relays()
+
+    def _release_results(self, message: Assign) -> None:
+        """They stay in memory until _make_room needs it."""
+        for step_id, shard in message.released:
+            if step := self.steps.get(step_id):
+                step.reported.discard(shard)
+                step.computed.pop(shard, None)
+        for step_id in self.steps.keys() & message.ended_steps:
+            self.steps[step_id].is_ended = True
+
+    def _make_room(self) -> bool:
+        """Return whether a further gradient fits, after dropping one that no attempt needs."""
+        steps = self.steps.values()
+        stores = {id(step.results): step.results for step in steps}
+        if sum(map(len, stores.values())) < self.gradient_capacity:
+            return True
+        needed = {(id(s.results), shard) for s in steps if not s.is_ended for shard in s.reported}
+        for step in steps:
+            for shard in step.results:
+                if (id(step.results), shard) not in needed:
+                    del step.results[shard]
+                    for other in [other for other in steps if other.results is step.results]:
+                        other.reported.discard(shard)
+                    return True
+        return False
 
     def _cancel_parts(self, step_ids: set[bytes]) -> None:
         self.environment.cancel_frames(lambda m: isinstance(m, Part) and m.step_id in step_ids)
@@ -434,7 +463,7 @@ class WorkerCore:
             ) and not self._awaits_assignment(running):
                 running.cancellation.set()
             return
-        if not tasks:
+        if not (tasks and self._make_room()):
             return
         step, task = tasks[0]
         computation = self._computation = Computation(step.results, task.shard, threading.Event())

@@ -84,7 +84,8 @@ class ShardPacker:
 
         def replace_result(packed: PackedShard) -> None:
             self._is_packing = False
-            results[shard] = replace(results[shard], quantized=packed)
+            if shard in results:  # The worker may have dropped it meanwhile.
+                results[shard] = replace(results[shard], quantized=packed)
             self.limit_memory(step_results)
 
         self._is_packing = True
