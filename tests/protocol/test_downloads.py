@@ -19,7 +19,7 @@ from protocol.protocol_fixtures import (
 from simulation.cluster import Simulation
 from simulation.coordinator import COORDINATOR_NAMES
 
-from gradcode.common.hashing import compute_short_digest
+from gradcode.common.hashing import compute_digest, compute_short_digest
 from gradcode.protocol.buffers import BlobCache
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.messages import (
@@ -30,6 +30,7 @@ from gradcode.protocol.messages import (
     SyncRequest,
     UpdateSlice,
 )
+from gradcode.protocol.relay.blobs import BlobServer
 from gradcode.protocol.relay.core import RelayCore
 from gradcode.protocol.worker.fetcher import MIN_LEADER_TIMEOUT_SECONDS, Fetcher
 from gradcode.protocol.worker.weights import EARLY_FETCH_RELAY_COUNT
@@ -127,6 +128,20 @@ def test_cache_of_small_blobs_drops_the_least_recently_used_beyond_max_count():
     for digest in "abac":
         cache.add_blob(digest, b"x")
     assert [digest for digest in "abc" if cache.get_blob(digest)] == ["a", "c"]
+
+
+def test_a_relay_drops_fetched_slices_at_the_second_expiry_and_keeps_inputs():
+    environment, replies = Mock(get_time=lambda: 0.0), []
+    server = BlobServer(environment, [LEADER], Mock(), lambda *reply: replies.append(reply[2]))
+    blobs = {compute_short_digest(b"slice").hex(): b"slice", compute_digest(b"input"): b"input"}
+    for digest, data in blobs.items():
+        server.handle_request("worker-0", BlobRequest((digest,)))
+        server.handle_blob(Blob(digest), data, is_from_worker=False)
+    for expected_replies in [b"slice", b"input"], [b"input"]:
+        server.expire_downloads()
+        replies.clear()
+        server.handle_request("worker-0", BlobRequest(tuple(blobs)))
+        assert replies == expected_replies
 
 
 def test_a_joining_worker_asks_for_another_snapshot_once_the_leader_denies_a_piece():

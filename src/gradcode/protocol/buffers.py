@@ -36,6 +36,12 @@ class BlobCache:
         while self._size > self.capacity or len(self._blobs) > self._max_count:
             self._size -= len(self._blobs.popitem(last=False)[1])
 
+    def list_digests(self) -> list[str]:
+        return list(self._blobs)
+
+    def remove_blob(self, digest: str) -> None:
+        self._size -= len(self._blobs.pop(digest, b""))
+
 
 class EarlyFrames(Generic[Header]):
     """Frames that have overtaken the order that explains them. Each sender has its own quota."""

@@ -46,6 +46,7 @@ class BlobServer:
         self._quota = ByteQuota(QUOTA_BURST_BYTES, QUOTA_BYTES_PER_SECOND)
         self._downloads: dict[str, Download] = {}
         self._awaited_counts: Counter[str] = Counter()
+        self._expiring_digests: list[str] = []
 
     def add_update_slice(self, payload: Buffer) -> None:
         if (digest := compute_short_digest(payload).hex()) in self._downloads:
@@ -98,6 +99,10 @@ class BlobServer:
             self._finish_download(header.digest, None)
 
     def expire_downloads(self) -> None:
+        """Call every EXPIRY_SECONDS. Old slices of updates and snapshots would fill the cache."""
+        for digest in self._expiring_digests:
+            self._cache.remove_blob(digest)
+        self._expiring_digests = [d for d in self._cache.list_digests() if len(d) == SHORT_LENGTH]
         now = self._environment.get_time()
         for digest, download in list(self._downloads.items()):
             if now - download.created_at > EXPIRY_SECONDS:
