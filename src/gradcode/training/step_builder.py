@@ -118,7 +118,7 @@ class StepBuilder:
         self._lock = threading.Lock()  # Guards the members below.
         self._is_applied = np.zeros(numerics.layout.segment_count, bool)
         self._line_mean_squares = np.zeros(numerics.axes.line_count)
-        self._packed_total: list[PackedRange] = []
+        self._parts_by_range: dict[range, list[PackedRange]] = {}
 
     def apply_range(
         self, segments: range, terms: Sequence[Summand], is_stored_form: bool = False
@@ -135,11 +135,8 @@ class StepBuilder:
         return self._digest_chunks(completed)
 
     def read_range(self, segments: range) -> AppliedRange:
-        """Return the results for whole chunks that one call of apply_range was given."""
-        with self._lock:
-            parts: list[Buffer] = [
-                part.data for part in self._packed_total if part.segments.start in segments
-            ]
+        """Return the results for the segments of one call of apply_range, which are whole chunks."""
+        parts: list[Buffer] = [part.data for part in self._parts_by_range[segments]]
         return AppliedRange(
             parts,
             self._optimizer.get_update_slice(self._step.update, segments),
@@ -171,7 +168,7 @@ class StepBuilder:
             if self._is_applied[segments.start : segments.stop].any():
                 raise RuntimeError(f"segments {segments} overlap a range that was applied")
             self._is_applied[segments.start : segments.stop] = True
-            self._packed_total += parts
+            self._parts_by_range[segments] = parts
             np.maximum(self._line_mean_squares, mean_squares, out=self._line_mean_squares)
             if self._numerics.needs_whole_total:
                 return list(range(len(self._chunks))) if self._is_applied.all() else []
@@ -181,16 +178,21 @@ class StepBuilder:
                 if self._is_applied[covered.start : covered.stop].all()
             ]
 
+    def _list_total_parts(self) -> list[PackedRange]:
+        ranges = sorted(self._parts_by_range, key=lambda segments: segments.start)
+        return [part for segments in ranges for part in self._parts_by_range[segments]]
+
     def _apply_clipped_total(self) -> None:
         self._gradient_norm = self._optimizer.clip_gradient(self._step, self._gradient_square_sums)
+        total = self._list_total_parts()
 
         def apply_parts(start: int, stop: int) -> None:
-            for segments, data in self._packed_total[start:stop]:
+            for segments, data in total[start:stop]:
                 raise_if_cancelled()
                 reader = TermReader([data], self._numerics.layout.get_length(segments))
                 self._optimizer.optimize_range(self._step, segments, reader, EMPTY.data)
 
-        run_in_ranges(apply_parts, len(self._packed_total))
+        run_in_ranges(apply_parts, len(total))
 
     def _digest_chunks(self, completed: Sequence[int]) -> list[tuple[int, memoryview]]:
         digests = self._optimizer.compute_chunk_digests(self._step.update, list(completed))
@@ -224,7 +226,7 @@ class StepBuilder:
         """Return the candidate once every call of apply_range has returned."""
         if not all(self._chunk_digests):
             raise RuntimeError(f"segment {self._is_applied.argmin()} has not been applied")
-        total = sorted(self._packed_total, key=lambda part: part.segments.start)
+        total = self._list_total_parts()
         results = (total, group_sums, self._line_mean_squares, self._gradient_norm)
         return Candidate(
             self._numerics,
