@@ -118,12 +118,12 @@ a snapshot. Two alternating runs of 20 steps, without a network or a disk:
 The advance after each save adds half to the optimizer's CPU time, in every step. Coordinators are the next limit of the real
 job, so the following design replaced this one.
 
-## Three vectors, and sharing only when they are in use
+## Four vectors, and sharing only when they are in use
 
-From 67M parameters, a coordinator reserves three vectors of moments: for the saved version and two unsaved ones. A step
-that finds all three in use shares its parent's, as every step of a huge model does. That happens during a snapshot, and
-with a third unsaved step. The rule needs no new mechanism, and costs nothing while saves keep up. The pool now also keeps
-all its reserved vectors. [coordinator-cpu.md](coordinator-cpu.md) has the memory and the time.
+A coordinator reserves four vectors of moments, for the saved version and three unsaved ones, and the pool now keeps all of
+them. From 67M parameters, a step that finds all four in use shares its parent's, as every step of a huge model does. That
+happens only if three steps are unsaved during a snapshot. The rule needs no new mechanism, and costs nothing otherwise.
+[coordinator-cpu.md](coordinator-cpu.md#three-or-four-vectors-of-moments) compares it with three vectors.
 
 ## A limit on the vectors of weights
 

@@ -129,22 +129,22 @@ def test_threads_read_versions_while_another_advances_the_vector(monkeypatch):
                 future.result()
 
 
-def test_three_versions_have_their_own_vectors_and_a_fourth_shares_that_of_its_parent(monkeypatch):
+def test_four_versions_have_their_own_vectors_and_a_fifth_shares_that_of_its_parent(monkeypatch):
     chain = Chain(monkeypatch, has_single_vector=False)
     states = [chain.create_state()]
     for _ in range(6):
-        states = [*states[-2:]]
+        states = states[-3:]
         states.append(chain.create_child(states[-1]))
         assert count_vectors(states) == len(states)
     states.append(chain.create_child(states[-1]))
-    assert count_vectors(states) == 3 and count_vectors(states[-2:]) == 1
+    assert count_vectors(states) == 4 and count_vectors(states[-2:]) == 1
     chain.check_states(states)
 
 
 @pytest.mark.parametrize("settings", [{}, {"max_gradient_norm": 1}], ids=["default", "clipped"])
-def test_three_vectors_serve_three_unsaved_steps_with_refusals_and_snapshots(monkeypatch, settings):
+def test_four_vectors_serve_three_unsaved_steps_with_refusals_and_snapshots(monkeypatch, settings):
     chain = Chain(monkeypatch, has_single_vector=False, **settings)
-    states, snapshots, counts = [chain.create_state()], [], set()
+    states, snapshots, counts, replay_counts = [chain.create_state()], [], set(), set()
     for index in range(40):
         if index % 5 == 0:
             snapshots = [states[0]] if index % 10 else []
@@ -154,6 +154,7 @@ def test_three_vectors_serve_three_unsaved_steps_with_refusals_and_snapshots(mon
             states = states[-max(len(states) - chain.rng.integers(1, 3), 1) :]
         states[0].moments.apply_obsolete_steps()
         states.append(chain.create_child(states[-1]))
+        replay_counts.add(states[-1].moments.count_replayed_steps())
         counts.add(count_vectors([*snapshots, *states]))
         chain.check_states([*snapshots, *states][::-1])
-    assert max(counts) == 3
+    assert max(counts) == 4 and replay_counts > {0}

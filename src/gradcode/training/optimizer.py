@@ -30,8 +30,11 @@ Summand = NDArray[np.int32] | Buffer
 MIN_CHUNK_COUNT = 16
 # Leaves room below 1 MiB for chunks that are rounded to whole segments.
 TARGET_CHUNK_SIZE = 896 * 1024
-# From this size there are three vectors of moments. A step that finds them in use shares that of
-# its parent, which costs two more passes of the optimizer (journal/design/shared-moments.md).
+# For the saved version and three unsaved ones. With 3, a coordinator at 200M parameters needs 1.6 GB
+# less, but 40% more CPU time whenever three steps are unsaved (journal/design/coordinator-cpu.md).
+MOMENT_VECTOR_COUNT = 4
+# From this size, a step that finds all of them in use shares that of its parent, which costs two
+# more passes of the optimizer (journal/design/shared-moments.md).
 MIN_SHARED_MOMENT_BYTES = 512 << 20
 # From this size all versions share one vector. Raising it trades memory for a shorter step.
 MIN_SINGLE_MOMENT_BYTES = 2 << 30
@@ -43,12 +46,10 @@ EMPTY = np.empty(0, np.float32)  # An optional buffer that a kernel call omits.
 def count_resident_vectors(moment_bytes: int) -> tuple[int, int]:
     """Return how many vectors of weights, and how many of moments, a coordinator needs.
 
-    They are those of the saved version, two candidates, and a snapshot that is being written. A
-    large model allocates the last only when it needs it.
+    They are those of the saved version and three candidates. A huge model allocates a fourth
+    vector of weights only when it needs it.
     """
-    if moment_bytes >= MIN_SINGLE_MOMENT_BYTES:
-        return 3, 1
-    return 4, 3 if moment_bytes >= MIN_SHARED_MOMENT_BYTES else 4
+    return (3, 1) if moment_bytes >= MIN_SINGLE_MOMENT_BYTES else (4, MOMENT_VECTOR_COUNT)
 
 
 class UndoRecord(NamedTuple):
