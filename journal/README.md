@@ -62,6 +62,9 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The adaptive schedule and the audit's timing](design/adaptive-schedule.md)
 - [What a lie costs](design/corrections.md)
 - [Building and saving a version by range](design/step-builder.md)
+- [A coordinator's CPU time in a step](design/coordinator-cpu.md)
+- [A follower stores the totals before it optimizes them](design/lagging-followers.md)
+- [A snapshot reuses a few pages](design/snapshot-writes.md)
 - [Versions share one vector of moments](design/shared-moments.md)
 - [Copies of the totals wait for the update](design/deferred-copies.md)
 - [A worker's CPU and memory in one step](design/worker-step.md)

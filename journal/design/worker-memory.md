@@ -77,3 +77,8 @@ A limit of two gradients would bring a worker at 200M from the 3.6 GB measured o
 add a tenth to the CPU time of each audit, which limits that job. So the limit leaves it seven.
 
 [gradient-capacity.md](gradient-capacity.md) bounds the gradients of a shrunken fleet.
+
+## The relay's cache
+
+The slices of updates that workers had fetched stayed in a relay's cache, which so grew to 128 MB in a long job. They now
+expire after 30 to 60 s.

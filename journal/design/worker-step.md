@@ -82,6 +82,23 @@ loaded Zen 5 they gained 10%, with 10% and 7% idle; neither smaller chunks nor a
 reduced that. The cluster's remaining idle time is probably time without a task. One candidate is the
 dispatcher's limit of three retained shards, which a fast machine reaches first. It was not measured.
 
+## Serial work between the kernels
+
+On four threads, 22% of a trained audit's time was not parallel: 10% ran on one thread between its 70 parallel calls, 9% was
+their dispatch, and 4% their imbalance. The checks of magnitudes now run as chunks beside the packing and the products, the
+short packing calls have one range a thread, and float32 skips the norms that only `mixed` compares its ties with.
+
+| Wall ms on four Zen 5 threads, medians of three alternating runs | Before | After |
+| --- | --- | --- |
+| 200M, a version's first shard with its parts | 387 / 372 / 361 | 363 / 360 / 348 |
+| 200M, its third shard | 324 / 335 / 305 | 303 / 307 / 308 |
+| 4M, one run | 21.5 | 18.3 |
+
+A pool without a `Future` for each helper would save an estimated 5 ms more.
+
+Three later alternating runs on overloaded cores gave equal integers, and 1.20, 1.37 and 1.46 core-seconds before and 1.23, 1.35
+and 1.29 after. Their wall times were too noisy to confirm the gain.
+
 ## Memory
 
 [worker-memory.md](worker-memory.md) has the later figures, for the new data plane.
