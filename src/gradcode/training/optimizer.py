@@ -30,7 +30,7 @@ Summand = NDArray[np.int32] | Buffer
 MIN_CHUNK_COUNT = 16
 # Leaves room below 1 MiB for chunks that are rounded to whole segments.
 TARGET_CHUNK_SIZE = 896 * 1024
-# For the saved version and three unsaved ones. With 3, a coordinator at 200M parameters needs 1.6 GB
+# For the saved version and three unsaved ones. With 3, a coordinator of 200M weights needs 1.6 GB
 # less, but 40% more CPU time whenever three steps are unsaved (journal/design/coordinator-cpu.md).
 MOMENT_VECTOR_COUNT = 4
 # From this size, a step that finds all of them in use shares that of its parent, which costs two

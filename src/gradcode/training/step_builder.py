@@ -135,7 +135,7 @@ class StepBuilder:
         return self._digest_chunks(completed)
 
     def read_range(self, segments: range) -> AppliedRange:
-        """Return the results for the segments of one call of apply_range, which are whole chunks."""
+        """Return the results for the segments of one call of apply_range: whole chunks."""
         parts: list[Buffer] = [part.data for part in self._parts_by_range[segments]]
         return AppliedRange(
             parts,
