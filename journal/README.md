@@ -240,7 +240,6 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
 - [Other NumPy kernels remove honest workers (open)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
-- [A masked or weighted term that the trial's samples lack is averaged over shards (open in part)](bugs/pytorch/rare-loss-terms-are-averaged-over-shards.md)
 - [A few settled series are off by over 5 times (open)](bugs/forecaster/settled-series-are-grossly-wrong.md)
 - [The level mask removed the season, and took temporary levels for changes (open in part)](bugs/forecaster/level-mask-hides-season.md)
 - [A slow restore of the authority withdrew its tokens for good (open in part)](bugs/security/restore-withdraws-live-tokens.md)
@@ -258,17 +257,9 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [An interrupted `submit` keeps the inputs of later jobs for a day (open)](bugs/storage/interrupted-submit-keeps-later-inputs.md)
 - [A lane that began on 31 May got one day's volume for June (open in part)](bugs/forecaster/first-period-of-launch-is-partial.md)
 - [A seasonal weekly lane was forecast as 0 for its next season (open in part)](bugs/forecaster/weekly-off-season-is-taken-for-a-stop.md)
-- [A gradient hook clips at the shard count times its limit (open in part)](bugs/pytorch/gradient-hook-gets-a-scaled-gradient.md)
-- [An uncalled Lightning hook that runs a pass is accepted (open in part)](bugs/pytorch/lightning-hook-runs-a-pass.md)
-- [A Lightning warm start loads its weights after the starting hooks (open in part)](bugs/pytorch/lightning-warm-start-follows-the-starting-hooks.md)
-- [A mean is refused if the trial's comparison has no finite gradient (open)](bugs/pytorch/non-finite-comparison-refuses-a-mean.md)
-- [A sum of a varying number of terms over one count is refused (open in part)](bugs/pytorch/varying-number-of-terms-is-refused.md)
 - [On a full disk, etcd can lack the room to restart for a minute (open)](bugs/storage/etcd-restarts-without-room-for-its-log.md)
 - [The horizon's last time step ignores the covariate of the next one (open)](bugs/forecaster/last-step-ignores-next-covariate.md)
 - [An hourly lane lost its weekly peak day for four weeks after its volume tripled (open in part)](bugs/forecaster/rise-hides-weekly-peak.md)
-- [A `torch.func` transform disabled the checks of loss weights (open in part)](bugs/pytorch/function-transform-disables-the-loss-checks.md)
-- [An uncalled hook that ends a submodule's evaluation mode is accepted (open)](bugs/pytorch/lightning-hook-ends-the-evaluation-mode-of-a-submodule.md)
-- [A ranking within each sample is refused if its keys are not sample-major (open)](bugs/pytorch/ranking-of-transposed-keys-is-refused.md)
 
 ### Fixed or refuted
 
@@ -878,6 +869,16 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`submit --wait` could print a traceback at its exit](bugs/pytorch/exit-restarts-model-process.md)
 - [A frozen backbone returns to training mode](bugs/pytorch/frozen-backbone-returns-to-training-mode.md)
 - [A gradient hook on a sparse embedding exited 2](bugs/pytorch/hook-of-a-sparse-embedding-is-refused.md)
+- [A masked or weighted term that the trial's samples lack is averaged over shards](bugs/pytorch/rare-loss-terms-are-averaged-over-shards.md)
+- [A gradient hook clips at the shard count times its limit](bugs/pytorch/gradient-hook-gets-a-scaled-gradient.md)
+- [An uncalled Lightning hook that runs a pass is accepted](bugs/pytorch/lightning-hook-runs-a-pass.md)
+- [A Lightning warm start loads its weights after the starting hooks](bugs/pytorch/lightning-warm-start-follows-the-starting-hooks.md)
+- [A mean is refused if the trial's comparison has no finite gradient](bugs/pytorch/non-finite-comparison-refuses-a-mean.md)
+- [A sum of a varying number of terms over one count is refused](bugs/pytorch/varying-number-of-terms-is-refused.md)
+- [A `torch.func` transform disabled the checks of loss weights](bugs/pytorch/function-transform-disables-the-loss-checks.md)
+- [An uncalled hook that ends a submodule's evaluation mode is accepted](bugs/pytorch/lightning-hook-ends-the-evaluation-mode-of-a-submodule.md)
+- [A ranking within each sample is refused if its keys are not sample-major](bugs/pytorch/ranking-of-transposed-keys-is-refused.md)
+- [A model with a default metric as its loss was refused](bugs/pytorch/shared-default-metric-is-refused.md)
 
 #### Security
 
