@@ -41,3 +41,6 @@ All figures here are from `simulation.fleet` with 480 workers, shards of 0.7 s a
   where the 96 survivors need 11 s for any step.
 - **Keeping the sum, and regrouping only the signers,** was not built. It would spend no message, but 96 survivors cannot send two messages
   for each of 120 bundles, and workers that join hold only the newest plan's parent. A new attempt is needed for both.
+- **A snapshot of the newest state.** Replacements downloaded the parent of the newest plan. The replan for them then returned to an
+  earlier parent, and all of them downloaded the weights a second time. While most workers lack weights, the snapshot is now of the newest final
+  version. They apply the later updates, and can undo those.

@@ -139,3 +139,13 @@ def test_a_worker_that_lacks_a_saved_update_does_not_wait_for_the_new_leader_to_
     simulation.run_until(lambda: simulation.leader.core)
     simulation.run_until(lambda: miss_counts and not worker.core.store.is_busy)
     assert 1 <= max(miss_counts.values()) <= 2
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 0.08, 0.16])
+def test_the_first_plan_of_a_large_model_waits_for_a_follower(delay_seconds):
+    simulation = Simulation(replace(THREE_SITES, shares_slices=True, step_count=8))
+    simulation.run_until_saved(3)
+    simulation.run_for_seconds(delay_seconds)
+    fail_over(simulation)
+    simulation.run_until(lambda: simulation.leader.core.pipeline.steps)
+    assert len(simulation.leader.core.pipeline.steps[0].routes.list_coordinators()) > 1

@@ -12,10 +12,12 @@ from protocol.protocol_fixtures import (
     list_refusals,
     record_frames,
     run_until_planned,
+    select_frames,
 )
 from simulation.coordinator import COORDINATOR_NAMES
 from simulation.fleet import WARMUP_VERSION_COUNT, FleetModel, FleetSimulation
 
+from gradcode.protocol.messages import Progress
 from gradcode.testing.faults import Collude
 
 pytestmark = pytest.mark.long
@@ -145,3 +147,23 @@ def test_ten_colluders_among_480_workers_cost_less_than_three_steps(lie, group_c
     assert (get_excluded_names(simulation), list_refusals(simulation)) == (set(names), [])
     assert max(intervals) < 3 * median(intervals)
     assert count_recoveries(simulation, "recomputed_shards") <= 2 * len(names)
+
+
+@pytest.mark.parametrize("seed", [0, 2])
+def test_the_loss_of_an_owner_spends_no_budget_in_the_other_sites(seed):
+    simulation = start_fleet(worker_count=96, seed=seed)
+    simulation.run_for_seconds(0.041 * seed)
+    simulation.cut_off(list_site_names(simulation, "site-1"))
+    assert count_recoveries(finish_simulation(simulation), "supplied_bundles") == 0
+
+
+def test_a_new_leader_gives_workers_the_audits_that_they_have_computed():
+    simulation = start_fleet(straggler_share=0, **LARGE_MODEL)
+    step = run_until_planned(simulation, WARMUP_VERSION_COUNT + 4)
+    simulation.run_until_saved(step.version - 1)
+    simulation.cut_off([simulation.leader.name])
+    frames = record_frames(simulation)
+    simulation.run_until_saved(step.version)
+    step_id = simulation.leader.core.pipeline.steps[0].step_id
+    reports = [f.message for f in select_frames(frames, Progress) if f.message.step_id == step_id]
+    assert fmean(report.is_reused for report in reports) > 0.65  # New audits give 0.4.

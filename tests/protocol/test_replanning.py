@@ -27,7 +27,7 @@ from gradcode.protocol.leader.plan_rule import (
     Workload,
     decide_plan,
 )
-from gradcode.protocol.messages import Probe, Progress
+from gradcode.protocol.messages import Probe, Progress, SyncReply
 from gradcode.schema.config import CompressionConfig
 from gradcode.testing.faults import Lie
 
@@ -204,3 +204,20 @@ def test_absent_stragglers_do_not_delay_the_first_step():
     simulations = [Simulation(replace(schedule, absent_worker_count=count)) for count in (0, 2)]
     seconds = [measure_seconds_until_saved(simulation, 1) for simulation in simulations]
     assert seconds[0] == seconds[1]
+
+
+@pytest.mark.parametrize("survivor_count", [0, 10])
+def test_replacements_download_one_snapshot_although_a_replan_needs_an_earlier_parent(
+    survivor_count,
+):
+    simulation = Simulation(replace(FLEET, group_count=12, step_count=4))
+    simulation.run_until(lambda: 4 in [s.version for s in simulation.leader.core.pipeline.steps])
+    remove_workers(simulation, simulation.schedule.worker_names[survivor_count:])
+    simulation.run_for_seconds(0.5)
+    frames = record_frames(simulation)
+    for _ in range(96):
+        simulation.add_worker().core.store.weights.clear()
+    finish_simulation(simulation)
+    assert list_events(simulation, "replan")
+    replies = [f for f in select_frames(frames, SyncReply) if f.message.snapshot_id]
+    assert len({frame.receiver for frame in replies}) == len(replies)

@@ -197,6 +197,7 @@ class WorkerProcess(ClientProcess):
                 weights_ids = self.core.store.list_known_ids()
                 versions = self.core.list_spent_versions()
                 probe = Probe(*fields, weights_ids=weights_ids, spent_versions=versions)
+                probe = replace(probe, held_shards=self.core.list_held_shards())
                 self.send(LEADER, replace(probe, gradient_capacity=self.reported_capacity))
         self._schedule_tick()
 

@@ -88,6 +88,7 @@ class Probe(Message, frozen=True):
     weights_ids: tuple[str, ...] = ()  # The weights that the worker holds.
     gradient_capacity: int = MIN_GRADIENT_CAPACITY  # How many quantized shards it can hold.
     spent_versions: tuple[int, ...] = ()  # For which it has sent VersionBudgetSpent.
+    held_shards: tuple[int, ...] = ()  # That an earlier leader assigned it in its oldest step.
 
     @property
     def is_preliminary(self) -> bool:

@@ -238,10 +238,14 @@ class Worker(Network):
             self._job_task.add_done_callback(self._report_failure)
 
     def _send_probe(self, probe: Probe) -> None:
-        weights_ids = self._core.store.list_known_ids() if self._core else ()
-        probe = replace(probe, weights_ids=weights_ids)
-        versions = self._core.list_spent_versions() if self._core else ()
-        self.send_frame(LEADER, replace(probe, spent_versions=versions))
+        if core := self._core:
+            probe = replace(
+                probe,
+                weights_ids=core.store.list_known_ids(),
+                spent_versions=core.list_spent_versions(),
+                held_shards=core.list_held_shards(),
+            )
+        self.send_frame(LEADER, probe)
 
     def _report_failure(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled() and (error := task.exception()):

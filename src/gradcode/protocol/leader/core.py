@@ -415,6 +415,7 @@ class LeaderCore:
             self._remove_member(member.name, "incompatible", cause)
         else:
             member.is_compatible, member.gradient_capacity = True, probe.gradient_capacity
+            member.held_shards = probe.held_shards[: self._job.spec.shard_count]
             if self._complete_offer != self._offer:
                 self._environment.send(member.name, self._complete_offer)
             member.has_synced = pipeline.saved.weights_id in probe.weights_ids

@@ -214,6 +214,8 @@ class Hedger:
                 routes.unmerge_slice(index)
             elif has_sum and now < routes.unmerged_at.get(index, -inf) + direct_seconds:
                 continue  # The watch of another lane has just asked for the direct terms.
+            elif has_sum and self._is_owner_silent(watch, index):
+                continue  # Resends would spend the budgets, and _find_late_owner moves the slice.
             elif remaining_count and (relay != LEADER or is_overdue):
                 self._penalize_missed_senders(watch, backlogs.get(relay, {}))
                 remaining_count -= routes.reroute_slice(lane, index)
@@ -224,6 +226,15 @@ class Hedger:
         due_times = [self._get_sent_time(watch, index, now) + direct_seconds for index in claimed]
         due_times.append(now + interval * 1.5 ** min(watch.round_count, 4))
         watch.asked_at, watch.not_before = None, min(time for time in due_times if time > now)
+
+    def _is_owner_silent(self, watch: Watch, index: int) -> bool:
+        """Return whether a follower lacks the slice in several lanes, and has reported nothing."""
+        routes, owner = self._routes, self._routes.routes[index].owner
+        return (
+            owner != self._attempt.services.name
+            and sum(index in indexes for indexes in routes.missing.values()) > 1
+            and routes.heard_at[owner] <= watch.cohort.started_at
+        )
 
     def _get_sent_time(self, watch: Watch, index: int, now: float) -> float:
         """Return since when a relay that reports a complete sum owes its term, or infinity."""

@@ -8,6 +8,7 @@ from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.protocol.leader.attempt import Services
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.fleet import Member
+from gradcode.protocol.leader.placement import shares_slices
 from gradcode.protocol.leader.plan_rule import (
     Decision,
     Durations,
@@ -24,6 +25,8 @@ from gradcode.verification.rule import is_count_sufficient
 
 # The least time without an arrival after which a term's first plan omits the missing workers.
 NEW_JOB_STEADY_SECONDS, TAKEOVER_STEADY_SECONDS = 2.0, 0.3
+# A follower that misses a new leader's first plan of a large model owns no slice for two steps.
+FOLLOWER_TIMEOUT_SECONDS = 0.5
 
 
 def measure_attempt(step: Step) -> Workload:
@@ -63,7 +66,8 @@ class Replanner:
     ) -> None:
         self._services, self._control, self._is_takeover = services, control, is_takeover
         self._fleet, self._spec = services.fleet, services.job.spec
-        self._sizes = SizeRange(services.environment.get_time())
+        self._started_at = services.environment.get_time()
+        self._sizes = SizeRange(self._started_at)
         self._step_id = b""  # Of the oldest attempt, for which _sizes was reset.
         self._recent_records = recent_records
         # The last result of find_stale_step, with its inputs and its time.
@@ -83,6 +87,9 @@ class Replanner:
         )
         if loading_count and len(workers) < spec.min_group_size:
             return Decision("wait", f"{loading_count} workers are loading the job")
+        lacks_follower = self._is_takeover and shares_slices(spec, 1) and not fleet.owner_versions
+        if lacks_follower and now < self._started_at + FOLLOWER_TIMEOUT_SECONDS:
+            return Decision("wait", "no follower has reported its version")
         absent_count = job.expected_worker_count - len(fleet.workers)
         is_complete = len(workers) >= job.expected_worker_count or (
             not loading_count and absent_count <= spec.config.coding.max_stragglers

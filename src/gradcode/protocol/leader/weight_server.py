@@ -46,6 +46,10 @@ class WeightServer:
         self._requests: dict[str, SyncRequest] = {}  # By worker.
         self._is_hashing = False
 
+    @property
+    def has_requests(self) -> bool:
+        return bool(self._requests)
+
     def add_update(self, update: UpdateManifest) -> None:
         self.updates[update.weights_id] = update
         if len(self.updates) > self._update_count:
@@ -62,7 +66,7 @@ class WeightServer:
         return None
 
     def handle_tick(self, target_id: str, base_id: str, base: FloatArray) -> None:
-        """Answer the requests. base is the newest ancestor of target_id that the leader holds."""
+        """Answer the requests. base is an ancestor of target_id, for a new snapshot."""
         now, snapshots = self._environment.get_time(), self._snapshots
         self._snapshots = {
             k: s for k, s in snapshots.items() if now < s.used_at + SNAPSHOT_IDLE_SECONDS

@@ -189,6 +189,12 @@ class WorkerCore:
             n for n, size in self.version_bytes.items() if size >= self.job.spec.byte_budget
         )
 
+    def list_held_shards(self) -> tuple[int, ...]:
+        """Return the shards of its oldest step that it has, and then those that it will compute."""
+        if (step := next(iter(self.steps.values()), None)) is None:
+            return ()
+        return (*step.results, *(task.shard for other, task in self._list_tasks() if other is step))
+
     def close(self) -> None:
         self.tasks = ()
         self._keep_steps(())
