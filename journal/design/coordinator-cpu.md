@@ -84,8 +84,10 @@ At 200M, the reserved vectors take 9.6 GB. The totals, the updates and the inter
 0.4 of the benchmark's inputs. That gives about 11 GB, and 12 during a snapshot with three unsaved steps. A validation, and on the leader each of
 up to two versions that joining workers download, can take another 0.8 GB. So the goal of 12 GB holds only without those.
 
-The export of the last version needs nothing more. That of an earlier one restores it from a snapshot, for an estimated 7 GB.
-A coordinator therefore frees its reserved vectors when its job ends. During a job, such an export still adds those 7 GB.
+The export of the last version needs nothing more. That of an earlier one restores it from a snapshot, which takes two states, 4.8 GB.
+A coordinator therefore frees its reserved vectors when its job ends. During a job, such an export still adds them.
+A node never trims its heap, so the 2.4 GB of a snapshot's file also stayed resident after a restore, a compaction or the scrubber's
+read. The file now has its own mapping.
 
 ## What failed
 

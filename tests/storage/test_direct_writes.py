@@ -3,12 +3,17 @@
 import errno
 import fcntl
 import os
+import subprocess
+import sys
+from pathlib import Path
 from random import Random
 
 import numpy as np
+import psutil
 import pytest
 
 from gradcode.common.hashing import compute_digest
+from gradcode.nodes.runtime import configure_allocator
 from gradcode.storage.direct_writes import BLOCK_SIZE
 from gradcode.storage.files import FileStore
 
@@ -72,3 +77,20 @@ def test_a_failed_write_leaves_no_file_and_counts_as_time_on_the_disk(files, tmp
     with pytest.raises(OSError, match="No space"):
         files.write_blob(compute_digest(DATA), [DATA], is_cached=False)
     assert not list(tmp_path.glob("*/*")) and files.sync_timer.get_busy_seconds() > 0
+
+
+def test_a_node_keeps_no_memory_of_a_snapshot_that_it_has_read(files, tmp_path):
+    files.write_snapshot("job", 1, [DATA] * 8)
+    retained_size = int(subprocess.check_output([sys.executable, __file__, tmp_path]))
+    assert retained_size < len(DATA)
+
+
+def measure_retained_size(files):
+    configure_allocator()
+    initial_size = psutil.Process().memory_info().rss
+    assert len(files.read_snapshot("job", *files.list_snapshots("job"))) == 8 * len(DATA)
+    return psutil.Process().memory_info().rss - initial_size
+
+
+if __name__ == "__main__":
+    print(measure_retained_size(FileStore(Path(sys.argv[1]))))

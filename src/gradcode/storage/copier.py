@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Iterable, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
-from gradcode.common.hashing import compute_digest
+from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.schema.records import CONTROL_STREAM
 from gradcode.storage.entry import BlobUnavailable, Entry, Unavailable, get_index
 from gradcode.storage.files import CorruptFile, SnapshotId
@@ -275,7 +275,7 @@ class Copier:
     async def _download_snapshot(self, stream: str, snapshot: SnapshotId) -> bytes:
         return await self._download(f"snapshots/{stream}/{snapshot[0]}/{snapshot[1]}", snapshot[1])
 
-    async def fetch_snapshot(self, stream: str, snapshot: SnapshotId) -> bytes:
+    async def fetch_snapshot(self, stream: str, snapshot: SnapshotId) -> Buffer:
         """Read the local copy or a peer's, which repairs a corrupt local one. Raise KeyError."""
         files = self._store.files
         try:
@@ -357,7 +357,7 @@ class Copier:
         usable = [item for item in priorities if first - 1 <= item[0] <= get_index(local.head)]
         return sorted(usable, key=priorities.__getitem__, reverse=True)
 
-    async def read_snapshot(self, stream: str, max_index: int | None) -> tuple[int, bytes] | None:
+    async def read_snapshot(self, stream: str, max_index: int | None) -> tuple[int, Buffer] | None:
         for snapshot in await self.rank_snapshots(stream):
             if max_index is None or snapshot[0] <= max_index:
                 with suppress(KeyError):

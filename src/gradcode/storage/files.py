@@ -9,8 +9,10 @@ from contextlib import contextmanager, suppress
 from io import BufferedWriter
 from pathlib import Path
 
+import numpy as np
 from blake3 import blake3
 
+from gradcode._native.pool import ArrayPool
 from gradcode.common.atomic_files import sync_directory
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.common.spans import measure_span
@@ -47,11 +49,15 @@ def sum_file_sizes(paths: Iterable[Path | str]) -> int:
     return total_size
 
 
+def check_content(path: Path | str, data: Buffer, digest: str) -> None:
+    if compute_digest(data) != digest:
+        raise CorruptFile(f"the content of {path} does not match its digest")
+
+
 def read_checked(path: Path | str, digest: str) -> bytes:
     with open(path, "rb") as file:
         data = file.read()
-    if compute_digest(data) != digest:
-        raise CorruptFile(f"the content of {path} does not match its digest")
+    check_content(path, data, digest)
     return data
 
 
@@ -221,5 +227,11 @@ class FileStore:
                 if snapshot[0] > last_indices.get(stream, -1):
                     self.get_snapshot_path(stream, snapshot).unlink()
 
-    def read_snapshot(self, stream: str, snapshot: SnapshotId) -> bytes:
-        return read_checked(self.get_snapshot_path(stream, snapshot), snapshot[1])
+    def read_snapshot(self, stream: str, snapshot: SnapshotId) -> memoryview:
+        """The result has its own mapping, since a node's heap would keep its gigabytes for good."""
+        with open(path := self.get_snapshot_path(stream, snapshot), "rb") as file:
+            pool = ArrayPool(os.fstat(file.fileno()).st_size, np.uint8, max_idle_count=0)
+            data = pool.allocate_array().data
+            data = data[: file.readinto(data)]
+        check_content(path, data, snapshot[1])
+        return data

@@ -7,6 +7,7 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
 from gradcode.schema.position import LogPosition
 from gradcode.storage.commit_count import COMMIT_COUNT_SUFFIX, read_commit_count
@@ -240,7 +241,7 @@ class OfflineLog:
                 error = corruption
         raise error
 
-    def read_snapshot(self, stream: str, max_index: int | None = None) -> tuple[int, bytes] | None:
+    def read_snapshot(self, stream: str, max_index: int | None = None) -> tuple[int, Buffer] | None:
         """Return the newest intact snapshot, at or before max_index if that is given."""
         copies = [(item, store) for store in self._stores for item in store.list_snapshots(stream)]
         for snapshot, store in sorted(copies, key=lambda copy: copy[0], reverse=True):

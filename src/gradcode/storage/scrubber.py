@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from gradcode.common.hashing import Buffer
 from gradcode.storage.copier import BATCH_SIZE, Copier
 from gradcode.storage.entry import Unavailable
 from gradcode.storage.repair import StreamRepairer
@@ -25,9 +26,9 @@ class Scrubber:
         self._copier = copier
         self._repairer = repairer
         # By the description of a file whose repair waits for a peer.
-        self._pending_reads: dict[str, Callable[[], Awaitable[bytes]]] = {}
+        self._pending_reads: dict[str, Callable[[], Awaitable[Buffer]]] = {}
 
-    async def _verify_file(self, description: str, read: Callable[[], Awaitable[bytes]]) -> None:
+    async def _verify_file(self, description: str, read: Callable[[], Awaitable[Buffer]]) -> None:
         size = 0
         try:
             size = len(await read())
