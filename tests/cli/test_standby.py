@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gradcode.client.stored import StoredCluster
 from gradcode.errors import GradcodeError
+from gradcode.jobs import reader
 from gradcode.jobs.reader import restore_checkpoint
 from gradcode.nodes.coordinator.standby import Standby, load_job
 from gradcode.storage.run_directory import RunDirectory
@@ -98,3 +99,24 @@ def test_reserved_states_are_freed_once_the_job_has_ended(stored_run, monkeypatc
     for state, idle_count in ("running", 3), ("finished", 0):
         asyncio.run(standby._write_snapshot(replace(record, state=state)))
         assert len(optimizer._weight_pool._idle) == len(optimizer._moment_pool._idle) == idle_count
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_a_restore_retains_no_state_before_the_parent(stored_run, monkeypatch, is_loaded):
+    stored = StoredCluster(RunDirectory(stored_run))
+    spec, apply_entry = stored.read_ledger(None).job.spec, reader.apply_entry
+    read_blob, references, is_first_retained = stored.open_input_reader(spec), [], []
+
+    async def apply_counted_entry(numerics, log, checkpoint, entry):
+        references.append(weakref.ref(checkpoint))
+        is_first_retained.append(references[0]() is not None)
+        return await apply_entry(numerics, log, checkpoint, entry)
+
+    monkeypatch.setattr(reader, "apply_entry", apply_counted_entry)
+    log = Mock(wraps=stored.log, read_snapshot=AsyncMock(return_value=None))
+    if is_loaded:
+        resources = load_job(spec, read_blob).resources
+        asyncio.run(restore_checkpoint(resources.numerics, resources.task, log, spec.job_id, 4))
+    else:
+        asyncio.run(reader.restore_version(spec, read_blob, log, 4))
+    assert is_first_retained[0] and not is_first_retained[-1]

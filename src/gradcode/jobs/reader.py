@@ -135,12 +135,15 @@ async def restore_checkpoint(
         checkpoint = await _read_snapshot(numerics, log, job_id, first, version) or checkpoint
     if checkpoint is None:
         checkpoint = await asyncio.to_thread(create_checkpoint, numerics, task)
-    return await _apply_payloads(numerics, log, job_id, checkpoint, version)
+    starts, checkpoint = [checkpoint], None
+    return await _apply_payloads(numerics, log, job_id, starts, version)
 
 
 async def _apply_payloads(
-    numerics: Numerics, log: Log, job_id: str, checkpoint: Checkpoint, version: int
+    numerics: Numerics, log: Log, job_id: str, starts: list[Checkpoint], version: int
 ) -> Checkpoint:
+    """Remove the first version from starts, so that the caller does not retain a third state."""
+    checkpoint = starts.pop()
     if checkpoint.state.version == version:
         return checkpoint
     entries = await log.read_entries(job_id, checkpoint.state.version + 1, version)
@@ -177,8 +180,9 @@ async def restore_version(
             cancellation.set()
     while True:
         next_version = checkpoint.state.version + 1
+        starts, checkpoint = [checkpoint], None
         try:
-            return await _apply_payloads(numerics, log, job_id, checkpoint, version)
+            return await _apply_payloads(numerics, log, job_id, starts, version)
         except HistoryError:  # A newer snapshot may have replaced the payloads meanwhile.
             checkpoint = await _read_snapshot(numerics, log, job_id, next_version, version)
             if checkpoint is None:
