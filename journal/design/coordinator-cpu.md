@@ -95,11 +95,13 @@ read. The file now has its own mapping.
   its size, so they had not. They are slow because the snapshot and the replays share the cores.
 - **The optimizer's loop.** With its reads in the cache it took 0.235 instead of 0.258 core-seconds. Removing its streaming stores,
   spreading them, or removing its square root and division each gained less than the machine's noise of 20%. No single stall limits it.
+- **Fewer instructions in the decoder.** A rotation and a ternary operation for each vector of a plane, and a masked load of the tail,
+  remove about a tenth of them. Both versions took 0.056 to 0.089 core-seconds for 200M values in alternating runs.
 - **Packed shards on workers** were not taken over. They cost 4% of a worker's CPU time, which limits the job.
 
 ## What remains
 
-- The Rice decoder takes about 650 instructions a block, since it works on 32-bit lanes. Byte lanes could save about 0.06 core-seconds.
+- The Rice decoder takes about 650 instructions a block, since it works on 32-bit lanes. Byte lanes could save an estimated 0.06 core-seconds.
 - Python takes 0.13, spread over some 60 lines that run with cold caches after each kernel call.
 - The fingerprints could share the optimizer's decoding only if their key were drawn before the totals are fixed, which is unsafe.
 - The two event loops, the payloads' TLS and the signatures had 45% of the profile's samples, and are now the larger part.
