@@ -152,7 +152,7 @@ def test_gate_fails_a_model_that_beats_seasonal_naive_but_ignores_the_covariate(
     assert judge_weights(old_spec, weights)[0].result == "passed"
     spec = create_table_spec(tmp_path, covariate, targets * NOISE)
     task = open_task(spec)
-    task.iterate_validation_forecasts = open_task(old_spec).iterate_validation_forecasts
+    task._forecast_windows = open_task(old_spec)._forecast_windows
     verdict, metrics = judge_weights(spec, weights, task)
     assert metrics["covariate_baseline_wape"] < 0.07
     assert metrics["validation_wape"] < metrics["seasonal_naive_wape"]

@@ -92,7 +92,7 @@ def compute_mean_forecasts(spec, directory):
 def test_forecast_follows_the_last_change_of_level(tmp_path, day_count):
     spec, expected = create_changing_spec(tmp_path, day_count)
     np.testing.assert_allclose(compute_mean_forecasts(spec, tmp_path), expected, rtol=0.2)
-    assert load_model(str(tmp_path / "model")).description.format_version == 6
+    assert load_model(str(tmp_path / "model")).description.format_version >= 6
 
 
 def test_warm_start_masks_earlier_levels_and_scores_the_previous_model_without_that(tmp_path):

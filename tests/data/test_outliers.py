@@ -19,7 +19,7 @@ from gradcode.dataset.windows import WindowReader
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.schema.quality import judge_quality
-from gradcode.tasks.forecaster.features import build_batch
+from gradcode.tasks.forecaster.features import build_batch, filter_windows
 from gradcode.tasks.forecaster.outliers import replace_outliers
 from gradcode.tasks.validation import compute_validation_metrics
 
@@ -71,9 +71,8 @@ def test_large_table_keeps_its_usual_peaks_and_ignores_a_higher_one(tmp_path):
     rows = [(f"{series:03}", get_date(day), y) for (series, day), y in np.ndenumerate(targets)]
     task = open_task(create_spec(tmp_path, write_csv(tmp_path / "table.csv", rows)))
     windows = next(WindowReader(task.dataset, 56, 14).iterate_forecast_windows())
-    assert build_batch(task.features, windows).centers == pytest.approx(
-        targets[1, -56:].mean(), rel=0.01
-    )
+    history = filter_windows(task.features, windows)[0].history
+    assert history.mean(axis=1) == pytest.approx(targets[1, -56:].mean(), rel=0.01)
 
 
 def test_warm_start_from_an_earlier_revision_ignores_an_extreme_value(tmp_path):

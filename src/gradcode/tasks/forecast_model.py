@@ -50,7 +50,8 @@ class ForecastModel(Struct, frozen=True):
 
 def choose_export_version(features: FeatureSpec, seasonal_naive_weight: float) -> int:
     """Return the lowest format_version whose readers forecast correctly."""
-    if features.covariate_effects and features.covariate_effects.trusts_small_factors:
+    effects = features.covariate_effects
+    if features.pooled_baseline or (effects and effects.trusts_small_factors):
         return NEWEST_VERSION
     if features.selects_lasting_levels:
         return LASTING_LEVELS_VERSION

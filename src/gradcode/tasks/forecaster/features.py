@@ -27,6 +27,7 @@ from gradcode.tasks.forecaster.outliers import (
     choose_burst_length,
     replace_outliers,
 )
+from gradcode.tasks.forecaster.pooled_baseline import PooledBaseline, fit_contexts
 
 MAX_INPUT = 6.0  # In scales. Keeps a spike from dominating the gradient.
 MAX_TARGET = 100.0
@@ -41,6 +42,7 @@ MAX_CLOSED_WEEKDAY_COUNT = 2  # One week of context cannot tell more from irregu
 YEAR = 31_556_952
 YEAR_KNOT_COUNT = 12
 LEVEL_FEATURE_COUNT = 3
+SIGNAL_STEP_COUNT = 7  # The time steps whose pooled baseline, over its noise, is an input.
 SEASON_COUNTS = {7: 8, 24: 7}  # By season length: 8 weeks of days, or 7 days of hours.
 MAX_WEEKLY_CONTEXT_LENGTH = 2016  # A week of 5-minute steps.
 _SEASON_WEIGHTS = np.array([[1], [2], [4], [8], [16], [32], [64], [128]], np.float32)
@@ -73,6 +75,8 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     loss_weights: LossWeights | None = None
     selects_lasting_levels: bool = False  # From revision 6; see select_lasting_level.
     mean_effects: CovariateEffects | None = None  # Of a PyTorch model: only for estimate_means.
+    # From revision 7, if the context has enough seasons. It replaces the mean of the last seasons.
+    pooled_baseline: PooledBaseline | None = None
 
     @property
     def past_indices(self) -> tuple[int, ...]:
@@ -129,6 +133,7 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
         return (
             2 * self.context_length
             + LEVEL_FEATURE_COUNT
+            + SIGNAL_STEP_COUNT * (self.pooled_baseline is not None)
             + sum(part.shape[1] for part in calendar)
             + sum(len(covariate.categories) or 1 for covariate in self.static_covariates)
             + len(self.future_covariates) * self.covariate_length
@@ -341,8 +346,20 @@ def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     return batch
 
 
+def _compute_residual_lags(
+    history: FloatArray, means: FloatArray, scales: FloatArray
+) -> FloatArray:
+    """means and scales are [sample, phase]. The result has an RMS of at most 1, because the trend
+    of a busy series is many scales long, and a network that rarely sees one would extrapolate."""
+    phases, is_absent = np.arange(-history.shape[1], 0) % means.shape[1], np.isnan(history)
+    lags = np.where(is_absent, np.float32(0), (history - means[:, phases]) / scales[:, phases])
+    squares = np.square(lags).cumsum(axis=1)[:, -1:]
+    counts = np.maximum((~is_absent).sum(axis=1, keepdims=True), 1).astype(np.float32)
+    return np.asarray(lags / np.sqrt(np.maximum(squares / counts, 1)))
+
+
 def _scale_windows(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
-    """Scale each window by the mean and the mean absolute deviation of its own history."""
+    """Scale each window by its pooled baseline, or by its history's mean and absolute deviation."""
     history = windows.history
     is_absent = np.isnan(history)
     absent = is_absent.astype(np.float32)
@@ -357,14 +374,23 @@ def _scale_windows(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     # A history of zeros has no scale: its forecast is zero, and it does not enter the loss.
     has_scale = scales > MIN_SCALE
     divisors = np.where(has_scale, scales, np.float32(1))
-    lags /= divisors
-    roots = np.sqrt(magnitudes)
+    roots, signals = np.sqrt(magnitudes), 2 * centers / (magnitudes + divisors)
+    if spec.pooled_baseline is None:
+        lags /= divisors
+    else:
+        fit = fit_contexts(spec.pooled_baseline, history, windows.origins)
+        divisors = np.where(fit.scales > MIN_SCALE, fit.scales, np.float32(1))
+        lags = _compute_residual_lags(history, fit.forecasts, divisors)
+        ratios = 2 * fit.forecasts / (np.abs(fit.forecasts) + divisors)
+        signals = np.hstack([signals, ratios[:, np.arange(SIGNAL_STEP_COUNT) % spec.season_length]])
+        phases = np.arange(spec.horizon) % spec.season_length
+        centers, scales, divisors = (x[:, phases] for x in (fit.centers, fit.scales, divisors))
     parts = [
         lags,
         # Weight decay moves the bias into these flags, so there they must be 1 in a full context.
         1 - absent if spec.has_seasonal_baseline else absent,
-        np.ones_like(centers),  # The network has no other bias.
-        2 * centers / (magnitudes + divisors),
+        np.ones_like(roots),  # The network has no other bias.
+        signals,
         2 * roots / (roots + 4),
         *compute_calendar_features(spec.frequency, windows.origins),
     ]
@@ -377,7 +403,7 @@ def _scale_windows(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     features = np.concatenate(parts, axis=1)
     features.clip(-MAX_INPUT, MAX_INPUT, out=features)
     has_target = ~np.isnan(windows.targets) & has_scale
-    if spec.has_seasonal_baseline:
+    if spec.has_seasonal_baseline and spec.pooled_baseline is None:
         centers = centers + scales * _average_seasons(spec, lags, absent)
     limits = MAX_TARGET * divisors
     targets = (

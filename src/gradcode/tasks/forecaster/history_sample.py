@@ -26,7 +26,9 @@ class HistorySampler:
         length = max(
             MIN_CONTEXT_COUNT * features.context_length, target_count // manifest.series_count
         )
-        self._length = min(length, manifest.end - manifest.start, manifest.max_series_length)
+        if manifest.config.missing != "zero":  # Otherwise each series ends with the dataset.
+            length = min(length, manifest.max_series_length)
+        self._length = min(length, manifest.end - manifest.start)
         self.series_count = max(target_count // self._length, MIN_SERIES_COUNT)
         self._reader = WindowReader(dataset, self._length, 1)
 

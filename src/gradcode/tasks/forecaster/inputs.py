@@ -25,6 +25,7 @@ from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.stores.blobs import write_blob, write_chunks
 from gradcode.tasks.forecast_model import ForecastModel, load_model
+from gradcode.tasks.forecaster.baseline_fit import fit_pooled_baseline, has_enough_seasons
 from gradcode.tasks.forecaster.covariates import join_job_covariates
 from gradcode.tasks.forecaster.effect_fit import fit_covariate_effects
 from gradcode.tasks.forecaster.effects import EffectTerm
@@ -189,6 +190,15 @@ def _adapt_model(
         covariate_join=features.covariate_join,
         loss_weights=features.loss_weights,
     )
+    if trained.pooled_baseline is not None:
+        features = replace(
+            features, pooled_baseline=fit_pooled_baseline(dataset, features, revision)
+        )
+    elif rules.pools_series and has_enough_seasons(features):
+        logger.warning(
+            "model.warm_start is from release 0.4.1 or earlier, and its network forecasts busy "
+            "series less well; train once without model.warm_start."
+        )
     series_ids = dataset.list_series_ids() if architecture.embedding_width else []
     series_count = dataset.manifest.series_count
     network = Network(replace(architecture, features=features, series_count=series_count))
@@ -235,6 +245,8 @@ def _describe_previous_model(
         static_covariates=respell_categories(trained.static_covariates, dataset.manifest),
         future_covariates=trained.future_covariates,
     )
+    if trained.frequency.slots == features.frequency.slots:
+        features = replace(features, pooled_baseline=trained.pooled_baseline)
     naive_weight = description.seasonal_naive_weight or 0.0
     return PreviousModel(features, description.has_negative_target, naive_weight)
 
@@ -280,6 +292,9 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     features = replace(features, loss_weights=fit_loss_weights(config.data, dataset, features))
     adapted = None if model is None else _adapt_model(model, config, features, dataset, revision)
     if adapted is None:
+        if rules.pools_series and has_enough_seasons(features):
+            baseline = fit_pooled_baseline(dataset, features, revision)
+            features = replace(features, pooled_baseline=baseline)
         shape = dataset.manifest.series_count, dataset.manifest.max_series_length
         network = Network(
             choose_architecture(features, *shape, config.model.parameters, config.model.quantiles)

@@ -15,11 +15,15 @@ from msgspec.structs import replace
 from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
+from gradcode.tasks.forecaster.pooled_baseline import fit_contexts
 
 MAX_INTEGRAL_FACTOR = 3.0  # The rest of a total follows the context's seasonal profile.
 PROFILE_PRIOR_COUNT = 4.0  # The nonzero targets at which the profile is halfway to a flat one.
 MIN_SEASON_COUNT = 4  # In which a phase must be zero for that to count as its schedule.
 MIN_SPARSE_FRACTION = 0.1  # Of zeros outside a schedule. With fewer, the quantiles miss no volume.
+POOLED_ZERO_FRACTION = 0.25  # With this many, the mean is that of the pooled baseline alone.
+LEVEL_CONTEXT_COUNT = 3  # One context has too few shipments for the level of a sparse series.
+NETWORK_NOISE = 0.2  # Of the integral of a forecast, in distances between its outer quantiles.
 MAX_STOP_CHANCE = 1e-3  # Of the last run of zeros, given the earlier values of its phases.
 
 
@@ -65,7 +69,9 @@ def _find_stopped_series(seasons: FloatArray) -> np.ndarray:
     return np.asarray(chances < MAX_STOP_CHANCE)[:, None]
 
 
-def _forecast_context_means(features: FeatureSpec, windows: Windows) -> np.ndarray:
+def _forecast_context_means(
+    features: FeatureSpec, windows: Windows, earlier: Windows | None
+) -> np.ndarray:
     """Return [sample, horizon]: the context's mean by phase, with the horizon's covariates."""
     features = replace(
         features, covariate_effects=features.covariate_effects or features.mean_effects
@@ -78,6 +84,17 @@ def _forecast_context_means(features: FeatureSpec, windows: Windows) -> np.ndarr
     nonzero_counts = (np.abs(history) > 0).sum(axis=1, keepdims=True)
     shares = (counts > 0) * nonzero_counts / (nonzero_counts + PROFILE_PRIOR_COUNT)
     means = levels + shares * (_divide_or_zero(sums, counts) - levels)
+    if (baseline := features.pooled_baseline) is not None:
+        means = fit_contexts(baseline, history, windows.origins).forecasts
+        if earlier is not None:  # It gives the level. The profile stays, as a schedule can change.
+            history_before = filter_windows(features, earlier)[0].history
+            # The variance of an annual cycle grows with the square of the span, unlike a drift's.
+            baseline = replace(
+                baseline, drift_variance=LEVEL_CONTEXT_COUNT * baseline.drift_variance
+            )
+            long_means = fit_contexts(baseline, history_before, windows.origins).forecasts
+            totals, long_totals = (part.sum(axis=1, keepdims=True) for part in (means, long_means))
+            means = np.where(totals > 0, means * _divide_or_zero(long_totals, totals), long_means)
     means = means[:, np.arange(features.horizon) % period]
     if effects is not None and values is not None:
         # An offset does not apply to a series that has stopped.
@@ -86,10 +103,32 @@ def _forecast_context_means(features: FeatureSpec, windows: Windows) -> np.ndarr
     return np.where(windows.is_closed, 0, means.clip(min=0))
 
 
+def _blend_totals(
+    integrals: np.ndarray, context_means: np.ndarray, shares: np.ndarray, zero_fractions: np.ndarray
+) -> np.ndarray:
+    """Return [sample, horizon]: integrals, with their total moved toward that of context_means."""
+    totals, context_totals = (
+        part.sum(axis=1, keepdims=True) for part in (integrals, context_means)
+    )
+    blended_totals = totals + shares * (context_totals - totals)
+    factors = np.minimum(_divide_or_zero(blended_totals, totals), MAX_INTEGRAL_FACTOR)
+    remainders = (blended_totals - factors * totals) * (blended_totals >= factors * totals)
+    remainders *= zero_fractions >= MIN_SPARSE_FRACTION
+    means = factors * integrals + _divide_or_zero(remainders, context_totals) * context_means
+    return np.asarray(means)
+
+
 def estimate_means(
-    features: FeatureSpec, windows: Windows, quantiles: FloatArray, levels: Sequence[float]
+    features: FeatureSpec,
+    windows: Windows,
+    quantiles: FloatArray,
+    levels: Sequence[float],
+    earlier: Windows | None = None,
 ) -> FloatArray:
-    """Return [sample, horizon], given the quantiles as [sample, horizon, level]."""
+    """Return [sample, horizon], given the quantiles as [sample, horizon, level].
+
+    earlier has the same origins and LEVEL_CONTEXT_COUNT contexts, for a pooled baseline.
+    """
     weights = compute_integral_weights(tuple(levels))
     seasons = _split_seasons(windows.history, features.period)
     lookback = windows.history if windows.lookback is None else windows.lookback
@@ -105,14 +144,23 @@ def estimate_means(
     shares = (2 - 2 * _divide_or_zero(medians.sum(axis=1, keepdims=True), totals)).clip(0, 1)
     if 0.5 in (levels[0], levels[-1]):  # Only levels on both sides of the median show a skew.
         shares = np.maximum(shares, np.minimum(2 * zero_fractions, 1))
-    shares = shares * ~_find_stopped_series(seasons)
-    context_means = _forecast_context_means(features, windows)
-    context_totals = context_means.sum(axis=1, keepdims=True)
-    blended_totals = totals + shares * (context_totals - totals)
-    factors = np.minimum(_divide_or_zero(blended_totals, totals), MAX_INTEGRAL_FACTOR)
-    remainders = (blended_totals - factors * totals) * (blended_totals >= factors * totals)
-    remainders *= zero_fractions >= MIN_SPARSE_FRACTION
-    means = factors * integrals + _divide_or_zero(remainders, context_totals) * context_means
+    if features.pooled_baseline is not None:  # Counts near zero have coarse quantiles.
+        shares = np.maximum(shares, np.minimum(zero_fractions / POOLED_ZERO_FRACTION, 1))
+    is_active = ~_find_stopped_series(seasons)
+    if earlier is not None:
+        is_active &= ~_find_stopped_series(_split_seasons(earlier.history, features.period))
+    shares = shares * is_active
+    context_means = _forecast_context_means(features, windows, earlier)
+    if features.pooled_baseline is None:
+        means = _blend_totals(integrals, context_means, shares, zero_fractions)
+    else:
+        # The network counts as far as it departs from the baseline by more than its own noise.
+        distances = np.square(context_means - integrals, dtype=np.float64)
+        noise = np.square(
+            NETWORK_NOISE * (quantiles[:, :, -1] - quantiles[:, :, 0]), dtype=np.float64
+        )
+        shares = np.maximum(shares, _divide_or_zero(noise, noise + distances) * is_active)
+        means = integrals + shares * (context_means - integrals)
     # Each quantile is reached with the probability above its level.
     masses = np.diff([*levels, 1])
     lower_bounds = sum(mass * quantiles[:, :, index] for index, mass in enumerate(masses))

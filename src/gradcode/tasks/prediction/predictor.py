@@ -26,7 +26,7 @@ from gradcode.tasks.forecast_model import ForecastModel, forecast_windows
 from gradcode.tasks.forecaster.closures import add_earlier_evidence
 from gradcode.tasks.forecaster.covariates import check_forecast_windows, describe_gap_remedy
 from gradcode.tasks.forecaster.features import FeatureSpec
-from gradcode.tasks.forecaster.means import estimate_means
+from gradcode.tasks.forecaster.means import LEVEL_CONTEXT_COUNT, estimate_means
 from gradcode.tasks.forecaster.series_check import SeriesChecker, replace_forecasts
 
 MAX_EXAMPLE_COUNT = 5
@@ -193,6 +193,13 @@ class Predictor:
 
         return add_earlier_evidence(self._features, self._dataset, windows, translate_indices)
 
+    def _read_level_windows(self, windows: Windows) -> Windows:
+        features, dataset = self._features, self._dataset
+        length = LEVEL_CONTEXT_COUNT * features.context_length
+        reader = WindowReader(dataset, length, features.horizon)
+        earlier = reader.read_windows(windows.series, windows.origins)
+        return _translate_windows(earlier, dataset, features, self._rows)
+
     def _forecast_quantiles(self, windows: Windows) -> FloatArray:
         model, description = self._model, self._model.description
         is_signed, naive_weight = description.has_negative_target, description.seasonal_naive_weight
@@ -237,7 +244,8 @@ class Predictor:
         summary.series_count = int(is_current.sum())
         if self._model.description.architecture.has_series_ids:
             summary.unknown_series_count = int((translated.series[is_current] < 0).sum())
-        means = estimate_means(features, translated, quantiles, self._levels)
+        earlier = self._read_level_windows(windows) if features.pooled_baseline else None
+        means = estimate_means(features, translated, quantiles, self._levels, earlier)
         return Forecasts(windows, dates, quantiles, means, flags, summary)
 
     @contextmanager
