@@ -116,6 +116,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Plans belong in covariate tables](design/plans-in-covariate-tables.md)
 - [Future covariates on small tables](design/covariate-effects.md)
 - [A quasi-likelihood regression for the covariate effects](design/likelihood-model.md)
+- [A pooled baseline for busy and sparse lanes](design/pooled-baseline.md)
 - [Changes of level](design/level-changes.md)
 - [The default schedule and batch of a long job and a large fleet](design/schedule-and-batch.md)
 - [A dataset of 3 TB](design/large-datasets.md)

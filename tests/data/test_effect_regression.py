@@ -84,13 +84,17 @@ def compute_fit_digest(directory):
     flags, prices = 1 * (numbers[0] % 10 == 0), 20 + numbers[1] % 20
     targets = (900 + numbers[2] % 200) * (2 + flags * (1 + DAYS % 7 // 5)) // prices
     targets[0] *= 1 + flags[0]
-    effects = fit_effects(directory, targets, flag=flags, price=prices)
+    targets = targets * (200 + abs(DAYS % 365 - 182)) // 200
+    table = write_lanes(directory, targets, flag=flags, price=prices)
+    task = open_task(create_spec(directory, table, future_columns=("flag", "price")))
+    effects, batch = task.features.covariate_effects, task.load_batch(1, 0)
+    assert task.features.pooled_baseline.annual_cycle
     assert any(term.series_values for term in effects.terms)
     assert any(term.moderator for term in effects.terms)
-    return compute_digest(msgspec.json.encode(effects))
+    return compute_digest(msgspec.json.encode([task.features, batch], enc_hook=np.ndarray.tobytes))
 
 
-def test_fit_has_the_same_bits_without_vector_instructions(tmp_path):
+def test_fits_and_batches_have_the_same_bits_without_vector_instructions(tmp_path):
     features = " ".join(np._core._multiarray_umath.__cpu_dispatch__)
     variables = {"NPY_DISABLE_CPU_FEATURES": features, "PYTHONPATH": os.pathsep.join(sys.path)}
     command = [sys.executable, "-c", FIT_PROGRAM]

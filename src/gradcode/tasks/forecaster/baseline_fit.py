@@ -8,6 +8,8 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import Windows
+from gradcode.tasks.forecaster.annual_cycle import fit_annual_cycle
+from gradcode.tasks.forecaster.effects import remove_effects
 from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
 from gradcode.tasks.forecaster.history_sample import HistorySampler
 from gradcode.tasks.forecaster.pooled_baseline import PooledBaseline, fit_contexts
@@ -58,6 +60,23 @@ def _fit_profile(windows: Windows, period: int) -> tuple[float, ...]:
     return tuple((profile * (period / fsum(profile))).tolist())
 
 
+def _fit_cycle(
+    sample: Windows, features: FeatureSpec, profile: tuple[float, ...]
+) -> tuple[float, ...]:
+    if features.frequency.unit == "integer":
+        return ()
+    targets, length = sample.targets, sample.targets.shape[1]
+    if (effects := features.covariate_effects) is not None:
+        windows = replace(
+            sample, origins=sample.origins + length, history=targets, targets=sample.history
+        )
+        targets = remove_effects(effects, windows)[0].history
+    targets = np.where((targets < 0).any(axis=1, keepdims=True), np.nan, targets.astype(np.float64))
+    indices = sample.origins[:, None] + np.arange(length)
+    exposures = np.array(profile)[indices % len(profile)]
+    return fit_annual_cycle(targets, exposures, features.frequency.compute_times(indices))
+
+
 def has_enough_seasons(features: FeatureSpec) -> bool:
     """Return whether a context can tell a profile from a level."""
     period = features.period
@@ -69,12 +88,13 @@ def fit_pooled_baseline(dataset: Dataset, features: FeatureSpec, revision: int) 
     sample = HistorySampler(dataset, features, revision).read_sample()
     windows, _ = filter_windows(features, _cut_windows(sample, features))
     best = PooledBaseline(_fit_profile(windows, period), 0.016, 6.4e-5)
-    phases = np.arange(features.horizon) % period
-    scales = fit_contexts(best, windows.history, windows.origins).scales[:, phases]
+    best = replace(best, annual_cycle=_fit_cycle(sample, features, best.profile))
+    frequency, horizon = features.frequency, features.horizon
+    scales = fit_contexts(best, frequency, windows).scales[:, -horizon:]
     is_scored = ~np.isnan(windows.targets) & (scales > 0)
 
     def compute_loss(baseline: PooledBaseline) -> float:
-        forecasts = fit_contexts(baseline, windows.history, windows.origins).forecasts[:, phases]
+        forecasts = fit_contexts(baseline, frequency, windows).means[:, -horizon:]
         errors = (forecasts.astype(np.float64) - windows.targets)[is_scored] / scales[is_scored]
         return fsum(np.sqrt(MAX_QUADRATIC_ERROR**2 + np.square(errors)).tolist())
 

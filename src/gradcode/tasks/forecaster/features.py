@@ -346,18 +346,6 @@ def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     return batch
 
 
-def _compute_residual_lags(
-    history: FloatArray, means: FloatArray, scales: FloatArray
-) -> FloatArray:
-    """means and scales are [sample, phase]. The result has an RMS of at most 1, because the trend
-    of a busy series is many scales long, and a network that rarely sees one would extrapolate."""
-    phases, is_absent = np.arange(-history.shape[1], 0) % means.shape[1], np.isnan(history)
-    lags = np.where(is_absent, np.float32(0), (history - means[:, phases]) / scales[:, phases])
-    squares = np.square(lags).cumsum(axis=1)[:, -1:]
-    counts = np.maximum((~is_absent).sum(axis=1, keepdims=True), 1).astype(np.float32)
-    return np.asarray(lags / np.sqrt(np.maximum(squares / counts, 1)))
-
-
 def _scale_windows(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     """Scale each window by its pooled baseline, or by its history's mean and absolute deviation."""
     history = windows.history
@@ -378,13 +366,16 @@ def _scale_windows(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     if spec.pooled_baseline is None:
         lags /= divisors
     else:
-        fit = fit_contexts(spec.pooled_baseline, history, windows.origins)
+        fit, length = fit_contexts(spec.pooled_baseline, spec.frequency, windows), history.shape[1]
         divisors = np.where(fit.scales > MIN_SCALE, fit.scales, np.float32(1))
-        lags = _compute_residual_lags(history, fit.forecasts, divisors)
-        ratios = 2 * fit.forecasts / (np.abs(fit.forecasts) + divisors)
-        signals = np.hstack([signals, ratios[:, np.arange(SIGNAL_STEP_COUNT) % spec.season_length]])
-        phases = np.arange(spec.horizon) % spec.season_length
-        centers, scales, divisors = (x[:, phases] for x in (fit.centers, fit.scales, divisors))
+        lags = np.where(is_absent, np.float32(0), history - fit.means[:, :length])
+        lags /= divisors[:, :length]
+        # The trend of a busy series is many scales long, and the network rarely sees one.
+        lags /= np.sqrt(np.maximum(np.square(lags).cumsum(axis=1)[:, -1:] / counts, 1))
+        steps = np.arange(SIGNAL_STEP_COUNT) % spec.season_length + length - spec.season_length
+        means = fit.means[:, steps]
+        signals = np.hstack([signals, 2 * means / (np.abs(means) + divisors[:, steps])])
+        centers, scales, divisors = fit.centers, fit.scales[:, length:], divisors[:, length:]
     parts = [
         lags,
         # Weight decay moves the bias into these flags, so there they must be 1 in a full context.

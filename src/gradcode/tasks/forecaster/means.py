@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
-from gradcode.tasks.forecaster.pooled_baseline import fit_contexts
+from gradcode.tasks.forecaster.pooled_baseline import PooledBaseline, fit_contexts
 
 MAX_INTEGRAL_FACTOR = 3.0  # The rest of a total follows the context's seasonal profile.
 PROFILE_PRIOR_COUNT = 4.0  # The nonzero targets at which the profile is halfway to a flat one.
@@ -69,6 +69,32 @@ def _find_stopped_series(seasons: FloatArray) -> np.ndarray:
     return np.asarray(chances < MAX_STOP_CHANCE)[:, None]
 
 
+def _average_phases(history: FloatArray, period: int) -> np.ndarray:
+    """Return [sample, phase], shrunk toward the context's mean."""
+    seasons = _split_seasons(history, period)
+    sums, counts = np.nan_to_num(seasons).sum(axis=1), (~np.isnan(seasons)).sum(axis=1)
+    levels = _divide_or_zero(sums.sum(axis=1, keepdims=True), counts.sum(axis=1, keepdims=True))
+    nonzero_counts = (np.abs(history) > 0).sum(axis=1, keepdims=True)
+    shares = (counts > 0) * nonzero_counts / (nonzero_counts + PROFILE_PRIOR_COUNT)
+    return np.asarray(levels + shares * (_divide_or_zero(sums, counts) - levels))
+
+
+def _forecast_pooled_means(
+    features: FeatureSpec, baseline: PooledBaseline, filtered: Windows, earlier: Windows | None
+) -> np.ndarray:
+    """earlier gives the level. The profile is that of filtered, because a schedule can change."""
+    frequency, horizon = features.frequency, features.horizon
+    means = fit_contexts(baseline, frequency, filtered).means[:, -horizon:]
+    if earlier is None:
+        return means
+    # The variance of a trend grows with the square of the span, unlike that of a drift.
+    baseline = replace(baseline, drift_variance=LEVEL_CONTEXT_COUNT * baseline.drift_variance)
+    earlier, _ = filter_windows(features, earlier)
+    long_means = fit_contexts(baseline, frequency, earlier).means[:, -horizon:]
+    totals, long_totals = (part.sum(axis=1, keepdims=True) for part in (means, long_means))
+    return np.where(totals > 0, means * _divide_or_zero(long_totals, totals), long_means)
+
+
 def _forecast_context_means(
     features: FeatureSpec, windows: Windows, earlier: Windows | None
 ) -> np.ndarray:
@@ -78,24 +104,10 @@ def _forecast_context_means(
     )
     filtered, values = filter_windows(features, windows)
     history, effects, period = filtered.history, features.covariate_effects, features.period
-    seasons = _split_seasons(history, period)
-    sums, counts = np.nan_to_num(seasons).sum(axis=1), (~np.isnan(seasons)).sum(axis=1)
-    levels = _divide_or_zero(sums.sum(axis=1, keepdims=True), counts.sum(axis=1, keepdims=True))
-    nonzero_counts = (np.abs(history) > 0).sum(axis=1, keepdims=True)
-    shares = (counts > 0) * nonzero_counts / (nonzero_counts + PROFILE_PRIOR_COUNT)
-    means = levels + shares * (_divide_or_zero(sums, counts) - levels)
-    if (baseline := features.pooled_baseline) is not None:
-        means = fit_contexts(baseline, history, windows.origins).forecasts
-        if earlier is not None:  # It gives the level. The profile stays, as a schedule can change.
-            history_before = filter_windows(features, earlier)[0].history
-            # The variance of an annual cycle grows with the square of the span, unlike a drift's.
-            baseline = replace(
-                baseline, drift_variance=LEVEL_CONTEXT_COUNT * baseline.drift_variance
-            )
-            long_means = fit_contexts(baseline, history_before, windows.origins).forecasts
-            totals, long_totals = (part.sum(axis=1, keepdims=True) for part in (means, long_means))
-            means = np.where(totals > 0, means * _divide_or_zero(long_totals, totals), long_means)
-    means = means[:, np.arange(features.horizon) % period]
+    if features.pooled_baseline is None:
+        means = _average_phases(history, period)[:, np.arange(features.horizon) % period]
+    else:
+        means = _forecast_pooled_means(features, features.pooled_baseline, filtered, earlier)
     if effects is not None and values is not None:
         # An offset does not apply to a series that has stopped.
         is_active = ((windows.history != 0) & ~np.isnan(history)).any(axis=1, keepdims=True)

@@ -13,8 +13,10 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from gradcode.calendars.frequency import IntegerArray
+from gradcode.calendars.frequency import Frequency, IntegerArray
+from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
+from gradcode.tasks.forecaster.annual_cycle import compute_annual_factors
 
 # A series' own variances replace the table's as far as they exceed these multiples of its noise.
 PROFILE_EVIDENCE, DRIFT_EVIDENCE = 2.5, 1.5
@@ -31,14 +33,15 @@ class PooledBaseline(Struct, frozen=True):
     profile: tuple[float, ...]  # By the time index modulo the season length. Its mean is 1.
     profile_variance: float  # Of a series' profile around it, in relative terms.
     drift_variance: float  # Of the relative change of a level in one time step.
+    annual_cycle: tuple[float, ...] = ()  # See fit_annual_cycle.
 
 
 class BaselineFit(NamedTuple):
-    """Each field is [sample, phase]."""
+    """Each field is [sample, time], at the last level."""
 
-    forecasts: FloatArray  # The mean of a target at the last level.
-    centers: FloatArray  # About its median.
-    scales: FloatArray  # Its standard deviation.
+    means: FloatArray  # In the context and the horizon.
+    scales: FloatArray  # The standard deviations there.
+    centers: FloatArray  # About the medians, in the horizon.
 
 
 def _sum_rows(values: FloatArray) -> FloatArray:
@@ -101,7 +104,7 @@ class _Contexts:
         return pooled_means + shares * differences, np.maximum(degrees, 1)
 
     def fit_level(self, means: FloatArray, degrees: FloatArray) -> tuple[FloatArray, ...]:
-        """Return the fields of BaselineFit. Successive differences have the noise but no drift."""
+        """Return BaselineFit by phase. Successive differences have the noise but no drift."""
         flags, shapes = self._flags, self._compute_shapes(means)
         exposures, spreads = shapes * flags, np.sqrt(np.maximum(shapes, MIN_SHAPE))
 
@@ -138,12 +141,21 @@ class _Contexts:
         centers = forecasts * ((high - zero_fractions) / (high - low)).clip(0, 1)
         skews = MEDIAN_SHIFT * noise / (np.abs(self._levels) + TINY)
         centers = np.where(self._is_signed, centers, np.maximum(centers - skews, 0))
-        return forecasts, centers, spreads * deviations
+        return forecasts, spreads * deviations, centers
 
 
-def fit_contexts(
-    baseline: PooledBaseline, history: FloatArray, origins: IntegerArray
-) -> BaselineFit:
+def fit_contexts(baseline: PooledBaseline, frequency: Frequency, windows: Windows) -> BaselineFit:
+    history, origins, horizon = windows.history, windows.origins, windows.targets.shape[1]
+    length = history.shape[1]
+    if cycle := baseline.annual_cycle:
+        factors = compute_annual_factors(cycle, frequency, origins - length, length + horizon)
+        factors[(history < 0).any(axis=1)] = 1
+        history = history / factors[:, :length]
     contexts = _Contexts(baseline, history, origins)
     parts = contexts.fit_level(*contexts.fit_profile())
-    return BaselineFit(*((part * contexts.units).T for part in parts))
+    means, scales, centers = ((part * contexts.units).T for part in parts)
+    phases = np.arange(-length, horizon) % len(baseline.profile)
+    means, scales, centers = means[:, phases], scales[:, phases], centers[:, phases[length:]]
+    if cycle:
+        return BaselineFit(means * factors, scales * factors, centers * factors[:, length:])
+    return BaselineFit(means, scales, centers)

@@ -1,0 +1,43 @@
+# A pooled baseline for busy and sparse lanes
+
+## Problem
+
+With the right covariate effects, the five busiest of some thousand Poisson lanes still had 3.7 times the error of a pooled Poisson regression,
+and intervals that covered 95%. A window was scaled by its mean absolute deviation. For a busy lane that is the weekday profile, and its noise is a
+tenth of it, so the network had to copy the profile to within a few percent. It had seen almost only sparse lanes, for which it learns to ignore the profile.
+
+## Design
+
+The network corrects a level times a profile times an annual cycle, and its unit is the series' noise. An error of the network of one unit then
+costs a busy lane 3%. `pooled_baseline.py` has the estimates, `annual_cycle.py` the cycle, and `baseline_fit.py` fits the table's part.
+
+Each row adds to the one above. The cells are the error of `mean` in the four volume tiers of `benchmarks/busy_lanes.py`, for seed 2
+(5,000 lanes), with 200,000 parameters and 200 steps of 1,024. Seeds 0 to 7 guided the work.
+
+| Change | 1-5 | 6-50 | 51-500 | Rest |
+| --- | --- | --- | --- | --- |
+| The reference | 0.017 | 0.069 | 0.148 | 0.375 |
+| The new covariate effects alone | 0.067 | 0.118 | 0.223 | 0.493 |
+| Level and profile | 0.022 | 0.080 | 0.170 | 0.415 |
+| Huber's means; noise from successive differences | 0.019 | 0.077 | 0.169 | 0.406 |
+| The level of `mean` from three contexts | 0.019 | 0.090 | 0.162 | 0.290 |
+| Centers near the median, the RMS as the unit, inputs with an RMS of at most 1 | 0.032 | 0.118 | 0.155 | 0.282 |
+| The annual cycle, and `mean` ignores the network's small departures | 0.010 | 0.059 | 0.092 | 0.217 |
+
+- Huber's means lowered the error of daily ridership on six earlier horizons from 0.0714 to 0.0688; the old baseline had 0.0689.
+- Centers near the median raise the error of `mean` here, but a small table's decay keeps the network from moving a sparse lane's median
+  to 0. They lowered the step error of two small known-mean tables from 0.187 and 0.129 to 0.166 and 0.102.
+- The long level alone hurt the middle tiers, because it lagged behind the annual cycle.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Loss weights by a window's ratio of level to noise, up to 4 or 10 | The pinball loss of the first tier moved by -18% to +28%, and that of the last rose by up to 3%. Five lanes in 5,000 are too rare for a bounded weight. Larger weights make the coordinator refuse steps. |
+| Sampling busy lanes more often | Not built: a shard draws from one stored group, which would need an index of volumes. The weights showed no gain to pursue. |
+| A weight decay of 5 or 20 for large tables | The first tier's error was 0.013 and 0.008 for one seed, and 0.076 and 0.063 for another. |
+| The level's uncertainty as a part of the unit | Busy lanes' coverage rose to 0.96, since the fitted drift also absorbs the annual cycle. |
+| A variance proportional to the mean to the power 1.5 | Up to 8% more pinball loss on Poisson lanes, and no gain on real tables. |
+| No input for the absolute level; saturated inputs; no embedding | No consistent change. |
+
+My wrong guess was that the busy lanes needed more weight in training. They needed a unit in which the network's errors are small.
