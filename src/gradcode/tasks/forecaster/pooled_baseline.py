@@ -44,8 +44,8 @@ class BaselineFit(NamedTuple):
     centers: FloatArray  # About the medians, in the horizon.
 
 
-def _sum_rows(values: FloatArray) -> FloatArray:
-    return sum(values[1:], values[0])
+def _sum_rows(values: np.ndarray) -> FloatArray:
+    return np.asarray(sum(values[1:], values[0]))
 
 
 def _sum_steps(values: FloatArray) -> FloatArray:
@@ -77,7 +77,7 @@ class _Contexts:
         self._levels = _sum_rows(self._sums) / (_sum_rows(profile * self._counts) + TINY)
         self._pooled_means = self._levels * profile
 
-    def _compute_shapes(self, means: FloatArray) -> FloatArray:
+    def _compute_shapes(self, means: np.ndarray) -> FloatArray:
         return np.where(self._is_signed, np.float32(1), means / (np.abs(self._levels) + TINY))
 
     def fit_profile(self) -> tuple[FloatArray, FloatArray]:
