@@ -120,3 +120,47 @@ def test_count_must_be_reproducible(tmp_path):
 def test_count_excludes_shard_mean(tmp_path):
     with pytest.raises(InputError, match=r"count_targets and model\.loss_reduction are set"):
         prepare_count(tmp_path, loss_reduction="shard_mean")
+
+
+MODIFYING_SOURCE = """
+import lightning, torch
+from gradcode.torch import Training
+
+def compute_loss(outputs, batch):
+    weights = batch.pop("weights")
+    weights /= weights.mean()
+    return (weights * (outputs[:, 0] - 1).square()).mean()
+
+class Module(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.layer = torch.nn.Linear(2, 1)
+
+    def forward(self, inputs):
+        return self.layer(inputs)
+
+    def on_after_batch_transfer(self, batch, dataloader_idx):
+        return batch | {"unused": 2 * self.layer.bias}  # deepcopy refuses this tensor.
+
+    def training_step(self, batch):
+        return compute_loss(self(batch["inputs"]), batch)
+
+def create_model(is_lightning):
+    model, inputs = Module(), torch.rand(600, 2, generator=torch.Generator().manual_seed(0))
+    dataset = [{"inputs": item, "weights": 100 ** item[0]} for item in inputs]
+    loss = model.training_step if is_lightning else compute_loss
+    return Training(model, loss, dataset, count_targets=lambda _, batch: batch["weights"].sum())
+"""
+
+
+@pytest.mark.parametrize("is_lightning", [False, True])
+def test_count_gets_the_batch_before_the_loss_has_modified_it(tmp_path, is_lightning):
+    pytest.importorskip("lightning")
+    (file := tmp_path / "model.py").write_text(MODIFYING_SOURCE)
+    spec = prepare_job(tmp_path, "create_model", {"is_lightning": is_lightning}, file=file)
+    task = load_task(spec)
+    model, _, dataset, *_ = create_reference(tmp_path, spec, task.create_weights()[:3])
+    samples = [dataset[index] for index in draw_indices(spec, 1, 600)]
+    model.training_step(torch.utils.data.default_collate(samples)).backward()
+    expected = torch.cat([item.grad.flatten() for item in model.parameters()])
+    np.testing.assert_allclose(compute_batch_gradient(spec, task)[1][:3], expected, rtol=1e-5)

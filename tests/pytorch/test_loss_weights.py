@@ -157,6 +157,27 @@ def test_random_weights_that_are_normalized_after_the_trial_stop_the_job(tmp_pat
         compute_batch_gradient(spec, task, version=4)
 
 
+@pytest.mark.parametrize(
+    ("is_packed", "expression"),
+    [
+        (False, "(F.dropout(h, 0.1) - y).square().mean()"),
+        (False, "((0.9 - (y < h).float()) * (y - h)).mean()"),
+        (False, "((h - y).square() * h.detach().sigmoid()).mean()"),
+        (True, "(F.dropout(h, 0.1) - y).square().mean()"),
+        (True, "((0.9 - (y < h).float()) * (y - h)).mean()"),
+    ],
+)
+def test_loss_weights_after_the_dropout_of_recurrent_layers_pass(tmp_path, is_packed, expression):
+    """The rows of that dropout mask are ordered by time step, not by sample."""
+    layers = "self.gru = nn.GRU(3, 3, 2, batch_first=True, dropout=0.3)"
+    source = SOURCE.replace("super().__init__()", f"super().__init__(); {layers}")
+    lengths = "sequences.any(2).sum(1)"
+    pack = f"torch.nn.utils.rnn.pack_padded_sequence(sequences, {lengths}, True, False)"
+    state = f"model.gru({pack if is_packed else 'sequences'})[1][-1]"
+    spec = prepare_loss(tmp_path, f"[h := {state}, {expression}][1]", "padded", source=source)
+    assert compute_batch_gradient(spec, load_task(spec), version=4)[1].any()
+
+
 def test_dropout_mask_that_the_batch_normalizes_is_refused(tmp_path):
     expression = "(errors * (r := 1 + F.dropout(torch.ones_like(w))) / r.mean()).mean()"
     with pytest.raises(InputError, match=REFUSAL):

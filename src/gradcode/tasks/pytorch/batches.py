@@ -2,6 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Iterator, Mapping
+from copy import deepcopy
 from functools import cache
 from numbers import Real
 from types import NoneType
@@ -47,6 +48,12 @@ def collate_by_default(samples: list[Any]) -> Any:
 def list_tensors(tree: Any) -> list[torch.Tensor]:
     leaves = tree_leaves(dict(tree) if hasattr(tree, "keys") else tree)
     return [leaf for leaf in leaves if isinstance(leaf, torch.Tensor)]
+
+
+def copy_batch(batch: Any) -> Any:
+    """Like deepcopy, which refuses a tensor that has a graph."""
+    tensors = [item for item in list_tensors(batch) if not item.is_leaf]
+    return deepcopy(batch, {id(item): item.detach().clone() for item in tensors})
 
 
 def unwrap_loader(dataset: Any) -> Any:

@@ -206,8 +206,12 @@ def derive_loss_structure(
     comparison = ShardComparison(*arguments, keeps_dropout=True)
     parts = [comparison.read_part(batch.whole) for batch in batches]
     for batch, part in zip(batches, parts, strict=True):
-        has_masks = has_changed_weights(batch.whole.loss_weights, part.loss_weights)
-        if has_masks and comparison.compare_shards(batch, structure) is False:
+        if not has_changed_weights(batch.whole.loss_weights, part.loss_weights):
+            continue
+        # A mask that is not ordered by sample cannot be aligned, so the gradients alone may differ.
+        shards = map(comparison.read_part, batch.shards)
+        has_other_weights = any(list_differing_keys(shard, part, structure) for shard in shards)
+        if has_other_weights and comparison.compare_shards(batch, structure) is False:
             raise InputError(NOT_ADDITIVE_MESSAGE)
     varied_keys = {key for part in parts for key in list_varied_keys(part.loss_weights)}
     return replace(structure, varied_keys=tuple(sorted(varied_keys)))

@@ -18,7 +18,7 @@ from torch.utils.data import DataLoader
 
 from gradcode.errors import InputError
 from gradcode.schema.job_rules import JobRules
-from gradcode.tasks.pytorch.batches import list_tensors
+from gradcode.tasks.pytorch.batches import copy_batch, list_tensors
 from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 
 PACKAGES = ("lightning.pytorch", "pytorch_lightning")
@@ -150,7 +150,7 @@ def _discard_appended_items(module: torch.nn.Module) -> Iterator[None]:
 class StepResult(NamedTuple):
     loss: torch.Tensor
     outputs: Any = None  # Of training_step. None if a batch without targets has skipped it.
-    batch: Any = None  # As training_step has received it.
+    batch: Any = None  # As training_step has received it, if LightningLoss.keeps_batch.
 
 
 def _count_step_targets(count_targets: Callable[[Any, Any], Any], step: StepResult, _: Any) -> Any:
@@ -168,6 +168,7 @@ class LightningLoss(StepLoss):
         self.runs_all_hooks = runs_all_hooks
         self.called_steps: tuple[str, ...] = ("validation_step",)  # Besides training_step.
         self.monitored_name: str | None = None  # By ReduceLROnPlateau.
+        self.keeps_batch = False  # For Training.count_targets.
         self.configured_steps = 0  # The trainer's max_steps in start_training.
         self._configuration: tuple[Any, list[tuple[Any, int]]] = None, []
         self._step_schedulers: list[Any] = []  # Those whose interval is "step".
@@ -219,10 +220,11 @@ class LightningLoss(StepLoss):
         return batch
 
     def _call_step(self, stage: str, method_name: str, batch: Any) -> tuple[Any, Any]:
-        """Return the method's result, and the batch after the hooks."""
+        """Return the method's result, and StepResult.batch. The method may modify its batch."""
         with self._refuse_option_changes(method_name):
             batch = self.apply_batch_hooks(stage, batch)
-            return self._call_method(stage, method_name, batch), batch
+            kept_batch = copy_batch(batch) if self.keeps_batch and stage == "train" else None
+            return self._call_method(stage, method_name, batch), kept_batch
 
     def _call_method(self, stage: str, method_name: str, batch: Any) -> Any:
         trainer, method = self.trainer, getattr(self.module, method_name)
@@ -418,5 +420,6 @@ def adapt_lightning_training(
     loss.trainer.train_dataloader = dataset if isinstance(dataset, DataLoader) else None
     loss.start_training(training, steps)
     if (count_targets := training.count_targets) is not None:
+        loss.keeps_batch = True
         training = training._replace(count_targets=partial(_count_step_targets, count_targets))
     return training._replace(loss=loss, dataset=dataset, validation=validation)

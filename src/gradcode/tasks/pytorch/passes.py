@@ -104,12 +104,15 @@ class PassRunner:
     def run_forward(self, batch: Batch, policy: OperatorPolicy) -> Iterator[torch.Tensor]:
         """Yield the training loss, with policy in effect. Call this inside load_state."""
         values = deepcopy(batch.values)  # A model may modify its inputs in place.
+        training = self.model.training
+        count_values = None if training.count_targets is None else deepcopy(batch.values)
         with compute_reproducibly(batch.seed, policy), torch.enable_grad():
             policy.pass_context.sample_count = batch.sample_count
             policy.pass_context.tensors = [*self.model.parameters.values(), *list_tensors(values)]
-            outputs, loss = compute_loss(training := self.model.training, values)
-            policy.pass_context.declared_count = read_declared_count(training, outputs, values)
-            del outputs  # The backward pass may not need them.
+            outputs, loss = compute_loss(training, values)
+            count = read_declared_count(training, outputs, count_values)
+            policy.pass_context.declared_count = count
+            del outputs, count_values  # The backward pass may not need them.
             yield loss
 
     def compute_gradient(

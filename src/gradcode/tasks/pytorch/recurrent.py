@@ -71,11 +71,15 @@ class Cell(NamedTuple):
         has_biases, layer_count, dropout, is_training, is_bidirectional = settings
         stops = zip(sample_counts, accumulate(sample_counts), strict=True)
         steps = [slice(stop - count, stop) for count, stop in stops]
+        # With an axis of samples, RandomDraws can give a shard its part of the dropout mask.
+        is_padded = len(set(sample_counts)) == 1
+        row_shape = (len(steps), sample_counts[0]) if is_padded else (len(inputs),)
         results: list[Any] = []
         group_size = 4 if has_biases else 2
         for layer in range(layer_count):
-            if layer:
-                inputs = torch.dropout(inputs, dropout, is_training)
+            if layer and dropout and is_training:
+                mask = torch.dropout(inputs.new_ones(*row_shape, inputs.shape[1]), dropout, True)
+                inputs = inputs * mask.view_as(inputs)
             for ordered_steps in [steps, steps[::-1]][: 1 + is_bidirectional]:
                 index = len(results)
                 group = list(parameters[index * group_size :][:group_size])
