@@ -25,8 +25,11 @@ although they had reported none to spare. At 200M parameters, `plan` gave 19 GB 
 The leader counts, and the worker enforces the same number, so a message that crosses a withdrawal cannot exceed it. A release
 only marks a gradient. The worker drops it when it needs the room, so a new attempt can still reuse it.
 
-**No deadlock.** A bundle is assigned only if one audit fits beside it, and a key needs only bundles. So each audit gets a key,
-is attested and makes room. Audits leave room for the next step's bundle, which could otherwise not be hidden without breaking the deadlines.
+**No deadlock.** A bundle is assigned only if one audit fits beside it, and that room belongs to the oldest step, whose key needs only bundles.
+Audits leave room for the next step's bundle, which could otherwise not be hidden without breaking the deadlines.
+
+The first argument was that every audit gets a key, and it was wrong. A child can lack its key until its parent is saved, and a liar can report audits
+that it never attests. Either filled the room, so the parent's audits stayed hidden, with no deadline, while the leader counted on them. A step of 1.4 s took 43 s.
 
 **False reports.** A low one equals absence, and a high one a slow worker. The step waits only if fewer than three workers have room. If
 a majority decided, ten liars among 16 could stop the job. That majority only makes a plan wait for its parent's verification.

@@ -1,11 +1,13 @@
 """Keeps the gradients of each worker within the capacity that it has reported.
 
 A worker holds a bundle until its step is verified, since it may have to send it again. It holds an
-audit until it has attested it. A bundle is assigned only if it leaves room for one audit, and a
-step's key needs only bundles. So every audit gets a key, and then makes room for the next.
+audit until it has attested it. A bundle is assigned only if it leaves room for one audit, and that
+room belongs to the oldest step, whose key needs only bundles. So each audit of that step either has
+a deadline, or waits for an attestation that has one.
 """
 
 from collections.abc import Sequence
+from itertools import takewhile
 
 from gradcode.protocol.leader.fleet import Member
 from gradcode.protocol.leader.queues import Queue
@@ -35,16 +37,36 @@ def has_room(
     return count + shard_count <= member.gradient_capacity
 
 
-def count_excess_audits(member: Member, steps: Sequence[StepTasks]) -> int:
-    """Return for how many of its audits the worker has no room, beside two steps' bundles."""
-    capacity, count = member.gradient_capacity, count_held_gradients(member.name, steps)
-    reserved_count = 2 * steps[-1].bundle_length if steps else 0
-    if count + reserved_count <= capacity:
-        return 0
-    bundle_count = _count_bundle_gradients(member.name, steps)
+def _get_audit_room(member: Member, steps: Sequence[StepTasks]) -> int:
+    """Return how many audits the worker can hold beside the bundles of two steps."""
+    capacity, reserved_count = member.gradient_capacity, 2 * steps[-1].bundle_length
     if reserved_count >= capacity:  # The next plan waits for the verification of this step.
         reserved_count = 0
-    return max(count - bundle_count - max(capacity - max(bundle_count, reserved_count), 1), 0)
+    return max(capacity - max(_count_bundle_gradients(member.name, steps), reserved_count), 1)
+
+
+def _count_audits(name: str, steps: Sequence[StepTasks]) -> int:
+    return count_held_gradients(name, steps) - _count_bundle_gradients(name, steps)
+
+
+def count_excess_audits(member: Member, steps: Sequence[StepTasks]) -> int:
+    """Return for how many of its audits the worker has no room."""
+    name, capacity = member.name, member.gradient_capacity
+    if not steps or count_held_gradients(name, steps) + 2 * steps[-1].bundle_length < capacity:
+        return 0
+    count = max(_count_audits(name, steps[:1]), 1) + _count_audits(name, steps[1:])
+    return max(count - _get_audit_room(member, steps), 0)
+
+
+def count_waiting_audits(queue: Queue, steps: Sequence[StepTasks]) -> int:
+    """Return how many of the last entries of queue must wait for room."""
+    if not (excess_count := count_excess_audits(queue.member, steps)):
+        return 0
+    audits = list(takewhile(lambda entry: entry.task.is_audit, reversed(queue.entries)))
+    later_count = len(list(takewhile(lambda entry: entry.step is not steps[0], audits)))
+    # A worker can report audits that it was not shown. They take no room from the oldest step.
+    oldest_count = _count_audits(queue.name, steps[:1]) - 1
+    return min(excess_count, len(audits), later_count + max(oldest_count, 0))
 
 
 def release_audits(name: str, steps: Sequence[StepTasks]) -> list[tuple[bytes, int]]:
