@@ -100,6 +100,17 @@ def test_one_key_leaves_the_planned_rows_out(option, stages):
     assert count_promotion_days("dataset", "plan.csv") == [[3, 1]] * 2
 
 
+@pytest.mark.parametrize("values", [(0, 3, "", 0), (0, "", 0, 3)])
+def test_listed_export_gives_a_day_the_mean_of_its_shipments(values):
+    Path("exports").mkdir()
+    write_days("exports/0.csv", "ab", range(70), range(70, 84), [70, 71])
+    rows = [("a", get_date(70), "", 9), *(("a", get_date(70), 5, value) for value in values)]
+    rows += [("b", get_date(70), 5, 4), ("b", get_date(72), "", 9), ("b", get_date(72), "", 2)]
+    write_csv("exports/1.csv", rows, (*HEADER, "x"))
+    run_prepare("exports", '--set=data.covariate_paths=["exports"]')
+    assert count_promotion_days("dataset", "exports") == [[1 + 1, 0], [4 + 1 + 2, 0]]
+
+
 def test_job_on_a_table_reads_its_planned_rows():
     assert count_promotion_days(write_first_export()) == [[3, 1]] * 2
 

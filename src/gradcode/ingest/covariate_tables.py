@@ -54,6 +54,7 @@ class _Table(Struct, frozen=True):
     key_type: Literal["none", "series", "static"]
     config: DataConfig  # Reads the key as the id, and the first covariate as the target.
     unused_columns: list[str]
+    history_target: str | None = None  # data.target_column, if every file has it and the id.
 
     @property
     def columns(self) -> tuple[str, ...]:
@@ -105,7 +106,9 @@ def _describe_table(name: str, files: list[TableFile], config: DataConfig) -> _T
     )
     unused = {c for header in headers.values() for c in list_unused_columns(header, table_config)}
     if id_columns:
-        return _Table(name, files, "series", table_config, sorted(unused))
+        is_export = all(find_column(header, config.target_column) for header in headers.values())
+        target = config.target_column if is_export else None
+        return _Table(name, files, "series", table_config, sorted(unused), target)
     return _Table(name, files, "static" if keys else "none", table_config, sorted(unused))
 
 
@@ -171,6 +174,20 @@ def _read_rows(table: _Table) -> _Rows | None:
     file_indices = np.concatenate([np.full(len(chunk.time_codes), i) for i, chunk in items])
     values = [np.concatenate(parts) for parts in zip(*(c.values for c in chunks), strict=True)]
     return _Rows(labels.dictionary, timestamps, label_codes, time_codes, file_indices, values)
+
+
+def _read_summed_rows(table: _Table, target_column: str) -> _Rows | None:
+    """Give the rows of one file, series and time that have a target their mean values."""
+    config = replace(table.config, future_columns=(*table.config.future_columns, target_column))
+    if (rows := _read_rows(replace(table, config=config))) is None:
+        return None
+    *columns, targets = rows.values
+    codes = rows.label_codes * len(rows.timestamps) + rows.time_codes
+    codes = np.unique(codes * len(table.files) + rows.file_indices, return_inverse=True)[1]
+    for values in columns:
+        cells = codes[is_summed := ~np.isnan(values) & ~np.isnan(targets)]
+        values[is_summed] = np.bincount(cells, values[is_summed])[cells] / np.bincount(cells)[cells]
+    return replace(rows, values=columns)
 
 
 def _check_repeated_times(table: _Table, rows: _Rows, manifest: Manifest) -> None:
@@ -270,7 +287,8 @@ def _write_columns(
     requires_match: bool,
 ) -> list[TableColumn]:
     manifest = dataset.manifest
-    if (rows := _read_rows(table)) is None:
+    target = table.history_target if manifest.config.duplicates == "sum" else None
+    if (rows := _read_summed_rows(table, target) if target else _read_rows(table)) is None:
         return [TableColumn(table.key_type, ())] * len(table.columns)
     _check_repeated_times(table, rows, manifest)
     empty_column, label_keys = _match_labels(table, rows.labels.to_pylist(), dataset)

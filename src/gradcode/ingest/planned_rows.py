@@ -34,8 +34,9 @@ def check_planned_rows(
             raise SettingsError(
                 f"{describe_first_row(source, unlisted, match_planned_rows)} has a covariate and "
                 'no target, and a dataset with data.duplicates = "sum" stores no such row. If such '
-                "rows are a plan, list this table in data.covariate_paths too, or move them to a "
-                'table that is listed there. Otherwise set data.empty_targets = "skip"'
+                "rows are a plan, list this table in data.covariate_paths too (a copy, if night "
+                "moves it from incoming/), or move them to a table that is listed there. Otherwise "
+                'set data.empty_targets = "skip"'
             )
     logger.info("The dataset does not store the %s rows without a target.", f"{count:,}")
 
