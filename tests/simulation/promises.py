@@ -1,7 +1,7 @@
 """Checks a finished simulation against the promises of docs/guarantees.md."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -23,7 +23,7 @@ Signers = dict[tuple[bytes, int], tuple[set[str], set[str]]]
 def list_violations(simulation: Simulation) -> list[str]:
     return [
         *check_versions(simulation),
-        *_check_budget(simulation),
+        *check_budgets(simulation, simulation.liar_names.__contains__),
         *_check_exclusions(simulation),
         *_check_ending(simulation),
     ]
@@ -132,11 +132,11 @@ def check_versions(simulation: Simulation) -> Iterator[str]:
                 yield f"P9: shard {shard} of version {version} has {len(names)} signers"
 
 
-def _check_budget(simulation: Simulation) -> Iterator[str]:
+def check_budgets(simulation: Simulation, is_faulty: Callable[[str], bool]) -> Iterator[str]:
     for (node, version), size in simulation.history.sent_bytes.items():
         budget = simulation.history.relay_budgets[node, version]
         budget = simulation.spec.byte_budget if node.identity.role == "worker" else budget
-        if size > budget > 0 and node.name not in simulation.liar_names:
+        if size > budget > 0 and not is_faulty(node.name):
             yield f"P6: {node.name} sent {size} bytes for version {version}"
 
 

@@ -28,6 +28,7 @@ def run_seed(seed: int, **counts: int) -> tuple[list[str], Counter[str]]:
     evidence = simulation.evidence
     events.update(f"contradicted {found.kind}" for found in evidence.contradictions.values())
     events["contradictions erased by a crash"] = evidence.count_lost()
+    events["false parts at a replan"] = bool(evidence.replanned_parts)
     events["failover"] = len(simulation.leaders) - 1
     events[f"{len(simulation.schedule.worker_names):3} workers"] = 1
     return list(list_violations(simulation, evidence)), events

@@ -1,12 +1,16 @@
 """One adversarial schedule, drawn from a seed."""
 
 from dataclasses import dataclass, replace
+from math import inf
 from random import Random
 from typing import Literal
 
+import msgspec
+
+from gradcode.protocol.messages import MIN_GRADIENT_CAPACITY
 from gradcode.schema.config import CodingConfig, CompressionConfig
-from simulation.adversary.tactics import ATTACKS, Tactic, Trigger, mutate_tactic
-from simulation.schedule import AMPLITUDES, FIRST_CHURN_SEED, Schedule
+from simulation.adversary.tactics import ATTACKS, WRONG_PARTS, Tactic, Trigger, mutate_tactic
+from simulation.schedule import AMPLITUDES, FIRST_CHURN_SEED, FOLLOWER_ALIASES, Fault, Schedule
 
 # The number and the size of the groups, and the weight of each fleet in a draw.
 FLEET_WEIGHTS = {
@@ -27,6 +31,8 @@ DELAYED_TYPES = (
 MAX_CRASH_COUNT = 3
 FIRST_REGROUPING_SEED = 2_000_000  # From this seed on, the placement is "each_group".
 FIRST_GROWTH_SEED = 3_000_000  # From this seed on, the fleet grows before that placement.
+FIRST_LOW_MEMORY_SEED = 5_000_000  # From this seed on, churn meets limits of memory.
+FIRST_ESCAPE_SEED = 6_000_000  # From this seed on, the colluders lie once and cause a replan.
 
 
 @dataclass(frozen=True)
@@ -65,6 +71,12 @@ class Attack:
     # the honest workers leave and return.
     churn_triggers: tuple[Trigger, ...] = ()
     churned_share: float = 0.0
+    max_churn_count: float = inf
+    churns_forever: bool = False  # Then the colluders continue after `seconds`.
+    reported_capacities: tuple[int, ...] = ()  # A colluder reports one of these at each join.
+    # Results of Optimizer.count_spare_weight_vectors. Each lasts for the duration of a shard.
+    spare_vector_counts: tuple[int, ...] = ()
+    checks_budgets: bool = False
 
 
 def draw_schedule(seed: int, random: Random, max_colluders: int) -> Schedule:
@@ -112,6 +124,10 @@ def draw_schedule(seed: int, random: Random, max_colluders: int) -> Schedule:
 def draw_attack(seed: int, colluder_count: int = 10, max_colluders: int = 10) -> Attack:
     """The two counts do not change any other draw."""
     attack = _draw_coalition(seed, colluder_count, max_colluders)
+    if seed >= FIRST_ESCAPE_SEED:
+        return _add_escape(attack, Random(-seed))
+    if seed >= FIRST_LOW_MEMORY_SEED:
+        return _add_memory_limits(_add_churn(attack, random := Random(-seed)), random)
     if seed >= FIRST_CHURN_SEED:
         return _add_churn(attack, Random(-seed))
     if seed >= FIRST_REGROUPING_SEED:
@@ -133,6 +149,74 @@ def _add_churn(attack: Attack, random: Random) -> Attack:
         schedule=schedule,
         churn_triggers=tuple(random.sample(("plan", "encode", "key", "lie", "trace"), 2)),
         churned_share=random.choice((0, 0, 0.3, 0.8)),
+    )
+
+
+def _add_memory_limits(attack: Attack, random: Random) -> Attack:
+    """Limit the gradients of workers and the weights of coordinators, and pause a follower.
+
+    Slow writes leave three steps unsaved.
+    """
+    schedule, unit = attack.schedule, attack.schedule.shard_seconds
+    kind = random.choice(("pause", "crash", "disconnect", "slow_compute"))
+    names = tuple(random.sample(FOLLOWER_ALIASES, random.choice((0, 1, 1))))
+    fault = Fault(kind, random.randint(1, 3), "vouch", names, unit * random.choice((1, 5, 20)))
+    relay_count = schedule.relay_count * (random.random() < 0.3)
+    schedule = replace(
+        schedule,
+        # No fleet shrinks the bundles of a DIANA job, so it could not run.
+        compression=msgspec.structs.replace(schedule.compression, reference="none"),
+        relay_count=relay_count,
+        has_hosted_relays=not relay_count and random.random() < 0.7,
+        step_count=random.choice((3, 4)),
+        write_seconds=unit * random.choice((0.05, 2, 10)),
+        faults=(fault,),
+        gradient_capacities=tuple(
+            MIN_GRADIENT_CAPACITY + random.choice((0, 0, 1, 2, 4, 1000))
+            for _ in range(random.choice((1, 2, 5)))
+        ),
+    )
+    return replace(
+        attack,
+        schedule=schedule,
+        tactics=random.choice((attack.tactics, attack.tactics, (WRONG_PARTS,))),
+        churns_forever=random.random() < 0.5,
+        reported_capacities=tuple(random.sample((-1, 0, 2, 3, 5, 1000, 2**62), 2)),
+        spare_vector_counts=tuple(random.choices((-1, 0, 1), k=random.choice((0, 1, 7)))),
+        checks_budgets=True,
+    )
+
+
+def _add_escape(attack: Attack, random: Random) -> Attack:
+    """Send false parts in one attempt, and then leave with most workers until it is replanned.
+
+    Without spare senders or a false attestation, only a trace by an honest relay finds them.
+    """
+    schedule = replace(
+        attack.schedule,
+        coding=msgspec.structs.replace(
+            attack.schedule.coding, spare_senders=0, trusted_audits=False
+        ),
+        group_count=4,
+        group_size=12,
+        shards_per_group=random.choice((4, 6)),
+        relay_count=0,
+        has_hosted_relays=random.random() < 0.6,
+        audit_thread_count=1,
+        step_count=random.choice((1, 2)),
+        gradient_capacities=(random.choice((MIN_GRADIENT_CAPACITY, 1000)),),
+    )
+    lie = replace(attack.tactics[0], forgery="unit", carrier="parts", attestation="true")
+    return replace(
+        attack,
+        schedule=schedule,
+        tactics=(random.choice((WRONG_PARTS, WRONG_PARTS, lie)), *[Tactic()] * 99),
+        placement="team",
+        first_version=1,
+        churn_triggers=("key",),
+        churned_share=random.choice((0.8, 1)),
+        max_churn_count=random.choice((1, 1, 2)),
+        checks_budgets=True,
     )
 
 

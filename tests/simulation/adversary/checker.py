@@ -3,22 +3,24 @@
 It uses neither the verification rule nor the leader's fingerprint check.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
+from itertools import filterfalse
 from math import inf
 
 import numpy as np
 
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.protocol.evidence.proofs import AttestedShard, SentPart, Statement
-from gradcode.protocol.messages import Message, StepContext
+from gradcode.protocol.messages import Message, Plan, StepContext
 from gradcode.training.chain import advance_checkpoint, compute_step
 from simulation import promises
 from simulation.adversary.coalition import Coalition
 from simulation.cluster import Simulation
 from simulation.coordinator import CoordinatorProcess
 from simulation.history import History
-from simulation.processes import Process
+from simulation.processes import Connection, Process
 
 # Evidence is durable after the write that is in progress and its own.
 WRITE_COUNT = 2
@@ -47,10 +49,21 @@ class Contradiction:
     seen_at: float
 
 
+@dataclass
+class ReplannedPart:
+    """A false part in the complete sum that an honest relay held at a replan."""
+
+    signer: str
+    context: StepContext
+    leader: CoordinatorProcess
+    is_kept: Callable[[], bool]  # Whether its relay has been connected without a break.
+
+
 class EvidenceLog:
     def __init__(self, coalition: Coalition) -> None:
         self._coalition = coalition
         self.contradictions: dict[object, Contradiction] = {}
+        self.replanned_parts: list[ReplannedPart] = []
         self._crashed_at: dict[CoordinatorProcess, float] = {}
 
     def observe_leader(self, leader: CoordinatorProcess) -> None:
@@ -67,6 +80,47 @@ class EvidenceLog:
             add_statements(context, statements, *arguments)
 
         disputes.add_statements = observe_statements
+        pipeline = leader.core.pipeline
+        add_event = pipeline._add_event
+
+        def observe_event(kind: str, version: int, message: str) -> None:
+            if kind == "replan":
+                step = next(step for step in pipeline.steps if step.version == version)
+                self._record_replan(leader, step.attempt.plan)
+            add_event(kind, version, message)
+
+        pipeline._add_event = observe_event
+
+    def _record_replan(self, leader: CoordinatorProcess, plan: Plan) -> None:
+        simulation = self._coalition.simulation
+        relays = [(leader.core._relay, lambda: True)]
+        for name in filterfalse(simulation.is_corrupt, simulation.schedule.relay_names):
+            if connection := leader.sessions.get(name):
+                is_kept = partial(_is_connected, leader, connection)
+                relays.append((connection.client.core, is_kept))
+        for core, is_kept in relays:
+            step = core and core.steps.get(plan.step_id)
+            self.replanned_parts += [
+                ReplannedPart(part.sender, plan.context, leader, is_kept)
+                for item in (step.sums.values() if step else ())
+                if item.packed
+                for parts in item.adder.used_parts.values()
+                for part in parts
+                if part.header.signature in self._coalition.false_signatures
+            ]
+
+    def list_untraced_names(self) -> list[str]:
+        """Return the signers of replanned_parts that the saved attempt could have contradicted."""
+        simulation = self._coalition.simulation
+        contexts = [commit.plan.context for commit in simulation.history.commits]
+        saved = {(context.parent_id, context.scales) for context in contexts}
+        names = {
+            part.signer
+            for part in self.replanned_parts
+            if part.leader is simulation.leader and part.is_kept()
+            if (part.context.parent_id, part.context.scales) in saved
+        }
+        return sorted(names - simulation.storage.control.exclusions.keys())
 
     def record_crash(self, leader: CoordinatorProcess) -> None:
         self._crashed_at.setdefault(leader, leader.clock.now)
@@ -99,6 +153,11 @@ class EvidenceLog:
         if isinstance(statement, SentPart):
             return "part" if statement.part.header.signature in coalition.false_signatures else None
         return "error report" if statement.signature in coalition.false_signatures else None
+
+
+def _is_connected(leader: CoordinatorProcess, connection: Connection) -> bool:
+    client = connection.client
+    return leader.sessions.get(client.name) is connection and client.silent_since is None
 
 
 def find_forgery(simulation: Simulation) -> str | None:
@@ -138,3 +197,8 @@ def list_violations(simulation: Simulation, evidence: EvidenceLog) -> Iterator[s
         yield f"unfinished job: it is {record.state} at version {saved_count}: {reason}"
     else:
         yield from promises.check_versions(simulation)
+        for name in evidence.list_untraced_names():
+            yield f"missed trace: a relay had added a false part of {name} before a replan"
+    for name in sorted(simulation.deadlocked_names):
+        yield f"deadlock: the memory limit of {name} has stalled the oldest step"
+    yield from promises.check_budgets(simulation, simulation.is_corrupt)

@@ -1,6 +1,7 @@
 """A simulation whose adversary controls some workers, their relays, every dedicated relay, the
 network and crashes."""
 
+import sys
 from collections import Counter, defaultdict
 from functools import partial
 from random import Random
@@ -28,6 +29,7 @@ from simulation.adversary.tactics import Interruption, Tactic, Trigger
 from simulation.adversary.worker import corrupt_worker
 from simulation.cluster import Simulation
 from simulation.coordinator import COORDINATOR_NAMES
+from simulation.history import History
 from simulation.nodes import RelayProcess, WorkerProcess
 from simulation.processes import Process
 from simulation.schedule import Fault
@@ -51,7 +53,15 @@ class ForgerySimulation(Simulation):
         self._rules = {rule.message_type: rule for rule in attack.delay_rules}
         # Of its own nodes, by message type, so that a rare type is repeated as often as any other.
         self._sent_frames = defaultdict[type, list[tuple[str, str, Message, Buffer]]](list)
+        self._idle_since: dict[tuple[bytes, str], float] = {}  # By step_id and worker.
+        self.deadlocked_names: set[str] = set()
+        if attack.checks_budgets:
+            self.history_type = History
         super().__init__(attack.schedule)
+        if attack.reported_capacities:
+            self.clock.call_later(0, self._check_hidden_audits)
+        if attack.spare_vector_counts:
+            self.job.numerics.optimizer.count_spare_weight_vectors = self._get_spare_vector_count
         self._attack_end_at = self._faults_end_at = self.clock.now + attack.seconds
         if not attack.withholds_forever:
             end_withholding = partial(setattr, self.coalition, "is_withholding", False)
@@ -70,6 +80,11 @@ class ForgerySimulation(Simulation):
             process.obeys_dismissal = not self.attack.replayed_frame_count
         return core
 
+    def start_process(self, name: str) -> None:
+        super().start_process(name)
+        if name in self.colluder_names:
+            self._falsify_capacity(self.clients[name])
+
     def create_relay_core(self, process: RelayProcess):
         core = super().create_relay_core(process)
         return corrupt_relay(core, self.coalition) if self.is_corrupt(process.name) else core
@@ -80,7 +95,8 @@ class ForgerySimulation(Simulation):
         elif phase == "save":
             self._trigger_oldest_step("save")
             self.clock.call_later(0, partial(self._change_fleet, version))
-            if self.attack.withholds_forever:  # Then each version has the time of a whole job.
+            # Then each version has the time of a whole job.
+            if self.attack.withholds_forever or self.attack.churns_forever:
                 self._faults_end_at = max(self._faults_end_at, self.clock.now)
 
     def draw_latency(
@@ -159,8 +175,32 @@ class ForgerySimulation(Simulation):
             worker, relay = self.clients[name], self.clients.get(name + HOSTED_RELAY_SUFFIX)
             corrupt_worker(worker, worker.core, self.coalition)
             worker.obeys_dismissal = not self.attack.replayed_frame_count
+            self._falsify_capacity(worker)
             if relay and relay.core:
                 corrupt_relay(relay.core, self.coalition)
+
+    def _falsify_capacity(self, worker: WorkerProcess) -> None:
+        if capacities := self.attack.reported_capacities:
+            worker.reported_capacity = self._attack_random.choice(capacities)
+            worker.core.gradient_capacity = sys.maxsize
+
+    def _get_spare_vector_count(self) -> int:
+        counts = self.attack.spare_vector_counts
+        return counts[int(self.clock.now / self.schedule.shard_seconds) % len(counts)]
+
+    def _check_hidden_audits(self) -> None:
+        """Record the workers that owe the oldest step an audit, and get no task for a stall."""
+        core, now, idle_since = self.leader.core, self.clock.now, {}
+        steps = [step for step in core.pipeline.steps if not step.is_final][:1]
+        for step in filter(lambda step: step.verifier.round and self.leader.is_alive, steps):
+            for name, queue in core._scheduler._queues.items():
+                if not queue.is_busy and any(e.step is step.attempt.tasks for e in queue.entries):
+                    key = step.step_id, name
+                    idle_since[key] = self._idle_since.get(key, max(now, self._attack_end_at))
+                    if now > idle_since[key] + step.attempt.timings.stall_seconds:
+                        self.deadlocked_names.add(name)
+        self._idle_since = idle_since
+        self.clock.call_later(self.schedule.shard_seconds / 4, self._check_hidden_audits)
 
     def _change_fleet(self, version: int) -> None:
         for _ in range(sum(self.attack.growth_counts[version - 1 : version])):
@@ -214,17 +254,23 @@ class ForgerySimulation(Simulation):
                 self._trigger(plot, trigger)
 
     def _churn_fleet(self) -> None:
-        random, share = self._attack_random, self.attack.churned_share
+        random = self._attack_random
+        share = self.attack.churned_share * (self.clock.now < self._attack_end_at)
         names = [
             n for n in self.schedule.worker_names if self.is_corrupt(n) or random.random() < share
         ]
         seconds = self.schedule.shard_seconds * random.choice((0.5, 2, 10))
+        faults_end_at = self._faults_end_at
         self.inject_fault(
             Fault(random.choice(("disconnect", "crash")), 0, "plan", tuple(names), seconds)
         )
+        if self.clock.now >= self._attack_end_at:  # Endless churn must not extend the timeout.
+            self._faults_end_at = faults_end_at
 
     def _trigger(self, plot: Plot, trigger: Trigger) -> None:
-        is_due = trigger in self.attack.churn_triggers and self.clock.now < self._attack_end_at
+        is_churning = self.attack.churns_forever or self.clock.now < self._attack_end_at
+        is_due = is_churning and trigger in self.attack.churn_triggers
+        is_due &= len(self._churned) < self.attack.max_churn_count
         if is_due and (id(plot), trigger) not in self._churned:
             self._churned.add((id(plot), trigger))
             self._churn_fleet()
