@@ -31,6 +31,7 @@ from gradcode.protocol.worker.memory import (
     estimate_gradient_bytes,
     estimate_required_bytes,
 )
+from gradcode.schema.config import CompressionConfig
 from gradcode.schema.job import Region
 from gradcode.testing.faults import Lie, RelayFault
 
@@ -114,6 +115,12 @@ def test_a_step_waits_and_says_why_until_the_bundles_fit_again():
     simulation.run_until_saved(version + 2)  # The autoscaler adds one worker at a time.
     assert len(simulation.leader.core.fleet.workers) == 12
     finish_simulation(simulation)
+
+
+def test_a_diana_job_does_not_advise_more_workers_since_they_shrink_no_bundle():
+    simulation = Simulation(create_schedule(5, compression=CompressionConfig(reference="diana")))
+    simulation.run_until(lambda: simulation.leader.core.pipeline.wait_reason)
+    assert describe_wait(simulation).endswith("join test; restart them with more memory")
 
 
 @pytest.mark.parametrize("liar_count", [2, 10])

@@ -103,10 +103,12 @@ def _find_memory_shortage(spec: JobSpec, groups: Sequence[Sequence[Member]]) -> 
     if count >= spec.min_group_size:
         return None
     size = format_bytes(estimate_required_bytes(spec, min(lengths) + 1))
+    advice = "restart them with more memory"
+    if spec.config.compression.reference != "diana":  # Its bundles are equal on every fleet.
+        advice = f"add workers, or {advice}"
     return (
         f"{count} of {sum(map(len, groups))} workers have the memory for a bundle of "
-        f"{min(lengths)} shards, which needs {size} free after the join test; add workers, or "
-        "restart them with more memory"
+        f"{min(lengths)} shards, which needs {size} free after the join test; {advice}"
     )
 
 
