@@ -53,11 +53,13 @@ simulate: install
 	PYTHONPATH=tests $(BIN)/python -m simulation 0 3000
 	PYTHONPATH=tests $(BIN)/python -m simulation 4000000 300
 
-# Seeds from 2000000 regroup.
+# Seeds from 2000000 regroup, from 5000000 limit memory, and from 6000000 replan after a lie.
 search-forgery: install
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 0 20000
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 2000000 1000
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 4000000 300
+	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 5000000 30
+	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 6000000 30
 
 check-promises: install
 	PYTHONPATH=tests $(BIN)/python -m promises

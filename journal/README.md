@@ -199,6 +199,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [A verdict for each promise at a27a86e](design/promise-verdicts.md)
 - [Contradictions in the documents](design/contradictions.md)
 - [Changed tests and weaker promises](design/changed-tests.md)
+- [Changed protocol tests of 0.5.0, and new searches](design/changed-tests-0.5.0-protocol.md)
 
 ### Measurements
 
