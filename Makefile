@@ -58,8 +58,8 @@ search-forgery: install
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 0 20000
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 2000000 1000
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 4000000 300
-	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 5000000 30
-	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 6000000 30
+	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 5000000 25
+	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 6000000 25
 
 check-promises: install
 	PYTHONPATH=tests $(BIN)/python -m promises

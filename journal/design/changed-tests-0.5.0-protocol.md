@@ -19,7 +19,7 @@ replacement. The verdicts come from reading the diffs, by a reviewer who wrote n
 
 | Seeds | Schedules | New checks | Planted bugs that they find |
 | --- | --- | --- | --- |
-| From 5000000 | Capacities from 5, false capacities, endless churn of the colluders, no spare vector of weights, slow writes, a failing follower | Bit budgets; an idle worker that owes the oldest step an audit | A plan renews the budget (1 of 12 seeds); a worker ignores its capacity (4 of 4); audits are never released (2 of 2) |
+| From 5000000 | Capacities from 5, false capacities, endless churn of the colluders, no spare vector of weights, slow writes, a failing follower | Bit budgets; an idle worker that owes the oldest step an audit | A plan renews the budget (1 of 12 seeds); a worker ignores its capacity (4 of 4); audits are never released (2 of 2). Seed 5000173 showed the deadlock of the oldest step before its fix. |
 | From 6000000 | The colluders send false parts once, and leave with most workers at the key | Bit budgets; each false part in a complete sum of a replanned attempt leads to an exclusion | A replanned attempt is not traced (3 of 12) |
 
 Random churn alone was too weak for the second: 1 of 296 seeds had a false part in a relay's sum at a replan. With a single lie, no

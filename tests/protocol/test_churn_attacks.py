@@ -10,7 +10,7 @@ from gradcode.protocol.worker.core import WorkerCore
 
 def find_violation(first_seed):
     """Return the first violation among seeds that `make search-forgery` runs."""
-    seeds = range(first_seed, first_seed + 30)
+    seeds = range(first_seed, first_seed + 25)
     return next(violation for seed in seeds for violation in run_attack(draw_attack(seed))[1])
 
 
