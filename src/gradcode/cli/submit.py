@@ -107,9 +107,9 @@ def _follow_job(
 ) -> tuple[JobRecord, dict[str, Any]]:
     client, polling_client = Client(args.cluster), Client(args.cluster, timeout=0)
     reporter.set_job(polling_client, job)
-    task = preload_export_task(client, job)
-    _wait_for_start(polling_client, job)
-    status = wait_for_job(polling_client, job, earlier_events)
+    with preload_export_task(client, job) as task:
+        _wait_for_start(polling_client, job)
+        status = wait_for_job(polling_client, job, earlier_events)
     stored = read_submitted_ledger(client, job).get_job()
     if status is None:
         status = client.read_job_status(job.spec.job_id)  # The next job has started.

@@ -200,8 +200,8 @@ def _run_job(
                 if not is_injecting():  # Otherwise a restart may be due.
                     _check_running_count(cluster, "coordinator", len(COORDINATOR_NAMES) // 2 + 1)
 
-            task = preload_export_task(cluster.client, job)
-            status = wait_for_job(client, job, earlier_events, check_health)
+            with preload_export_task(cluster.client, job) as task:
+                status = wait_for_job(client, job, earlier_events, check_health)
         if status and status.job and status.job.state != "running":
             _wait_before_shutdown(cluster, client, job, status)
         return status, task

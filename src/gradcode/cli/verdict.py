@@ -3,8 +3,9 @@
 import sys
 import threading
 import time
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import contextmanager, suppress
 from typing import Any, cast
 
 from msgspec.structs import replace
@@ -26,20 +27,29 @@ from gradcode.storage.run_directory import RunDirectory
 from gradcode.stores.blobs import has_remote_dataset
 
 
-def preload_export_task(client: Client, job: JobRecord) -> Task | None:
-    """Start the job's factory and read its store now: a deadline leaves the export no such time."""
+@contextmanager
+def preload_export_task(client: Client, job: JobRecord) -> Iterator[Task | None]:
+    """Start the job's factory and read its store now: a deadline leaves the export no such time.
+
+    The task outlives the block, but its reads in advance end with it.
+    """
     has_factory = bool(job.spec.config.model.factory)
     if not (job.export_deadline and (has_factory or has_remote_dataset(job.spec.inputs))):
-        return None
-    task = start_export_task(client, job)
+        yield None
+        return
+    stop: Future[None] = Future()
 
     def run_factory() -> None:
         with suppress(Exception):  # The export tries again, and reports the error.
             cast(MachineDependentTask, task).describe_machine()
 
-    if has_factory:
-        threading.Thread(target=run_factory, daemon=True).start()
-    return task
+    try:
+        task = start_export_task(client, job, stop)
+        if has_factory:
+            threading.Thread(target=run_factory, daemon=True).start()
+        yield task
+    finally:
+        stop.set_result(None)
 
 
 def conclude_job(

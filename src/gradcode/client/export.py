@@ -4,9 +4,11 @@ import logging
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import FIRST_COMPLETED, CancelledError, Future, wait
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -15,8 +17,10 @@ from gradcode.client.export_directory import PROVENANCE_FILE, list_files, replac
 from gradcode.client.outage import retry_during_outage
 from gradcode.client.provenance import Provenance
 from gradcode.client.remote import ClusterUnavailable
+from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import ComputationCancelled, cancel_on
 from gradcode.errors import find_store_error
+from gradcode.jobs.blobs import start_read
 from gradcode.jobs.export_archive import open_export_reader
 from gradcode.jobs.validation import create_validation_record
 from gradcode.redaction import redact_text
@@ -51,11 +55,12 @@ def load_export_task(
     return create_task(spec, open_export_reader(spec.inputs, read_blob))
 
 
-def start_export_task(client: BaseClient, job: JobRecord) -> Task:
+def start_export_task(client: BaseClient, job: JobRecord, stop: Future[None]) -> Task:
     """Return the task for the export of job, which is still training.
 
     A validation makes several passes over a remote dataset, for which training.deadline reserves
     no time. So a thread validates the initial weights now, and the task keeps what that reads.
+    Its reads fail once stop is done, because the process's exit joins the threads that await them.
     """
     spec = job.spec
     read_input = client.open_input_reader(spec, compute_store_deadline(job))
@@ -64,9 +69,16 @@ def start_export_task(client: BaseClient, job: JobRecord) -> Task:
         return create_task(spec, read_blob)
     read_blob = BoundedCache(read_blob, EXPORT_CACHE_BYTES, len).get_value
 
+    def read_until_stop(digest: str) -> Buffer:
+        if not stop.done():
+            futures: list[Future[Any]] = [read := start_read(read_blob, digest), stop]
+            if read in wait(futures, return_when=FIRST_COMPLETED).done:
+                return read.result()
+        raise CancelledError
+
     def read_validation_inputs() -> None:
         with suppress(Exception), ExitStack() as stack:  # The export reports its own errors.
-            trial_task = create_task(spec, read_blob)  # An evaluation can change a user's model.
+            trial_task = create_task(spec, read_until_stop)  # An evaluation can change a model.
             if isinstance(trial_task, ProcessTask):
                 stack.callback(trial_task.close)
             trial_task.evaluate(trial_task.create_weights())

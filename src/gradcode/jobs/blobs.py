@@ -15,8 +15,8 @@ from gradcode.stores.blobs import create_store_error, has_remote_dataset, open_i
 MIN_STORE_TIMEOUT_SECONDS = 2.0
 
 
-def _read_with_timeout(read_blob: BlobReader, digest: str, timeout: float) -> Buffer:
-    """The read continues after timeout, in a thread that does not delay the process's exit."""
+def start_read(read_blob: BlobReader, digest: str) -> Future[Buffer]:
+    """Read in a thread that does not delay the process's exit."""
     future: Future[Buffer] = Future()
 
     def run_read() -> None:
@@ -26,6 +26,11 @@ def _read_with_timeout(read_blob: BlobReader, digest: str, timeout: float) -> Bu
             future.set_exception(error)
 
     threading.Thread(target=run_read, daemon=True).start()
+    return future
+
+
+def _read_with_timeout(read_blob: BlobReader, digest: str, timeout: float) -> Buffer:
+    future = start_read(read_blob, digest)
     if not wait([future], min(timeout, threading.TIMEOUT_MAX / 2)).done:
         raise TimeoutError(f"no answer in the {timeout:.1f} s that training.deadline leaves")
     return future.result()
