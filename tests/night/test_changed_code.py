@@ -118,7 +118,8 @@ def test_gate_of_a_job_with_changed_code_compares_with_the_previous_model(tmp_pa
         pytest.fail(f"WAPE {wape} is within training.quality_margin of {previous_wape}")
     job, task = create_job_record(spec, 16, None, None), open_task(spec)
     metrics = compute_validation_metrics(job, task, task.create_weights())
-    metrics |= {"seasonal_naive_wape": wape}  # This baseline must not decide the verdict.
+    for key in [key for key in metrics if key.endswith("seasonal_naive_wape")]:
+        metrics[key] = metrics[key.replace("seasonal_naive", "validation")]  # It must not decide.
     assert judge_quality(spec.config.training, 1000, metrics).result == "failed"
 
 
