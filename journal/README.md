@@ -76,6 +76,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The DIANA reference](design/diana-reference.md)
 - [The first step after the loss of a site](design/site-loss.md)
 - [One rule for the start, a loss and an arrival](design/replanning.md)
+- [Where the time of a failover goes](design/failover-time.md)
 - [Relays on the worker machines](design/hosted-relays.md)
 - [The stand-in on one machine](design/stand-in.md)
 - [Hedging a cohort of which most is late](design/late-cohorts.md)
