@@ -679,6 +679,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 
 #### Protocol
 
+- [Audits that waited for a worker's memory had no deadline](bugs/protocol/hidden-audits-have-no-deadline.md)
 - [An attempt keeps the fleet that it was planned for](bugs/protocol/attempt-keeps-a-departed-fleet.md)
 - [A fast minority made the leader recompute every shard of a DIANA job](bugs/protocol/refinements-repeat-the-leaders-recomputation.md)
 - [The last liar on a shard was not judged](bugs/protocol/last-liar-is-not-judged.md)

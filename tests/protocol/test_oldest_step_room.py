@@ -1,5 +1,7 @@
 """The audits of a later step never take all of a worker's room from the oldest step."""
 
+from functools import partial
+
 import pytest
 from protocol.protocol_fixtures import (
     count_recoveries,
@@ -11,6 +13,7 @@ from protocol.test_gradient_capacity import create_schedule
 from simulation.cluster import Simulation
 
 from gradcode.protocol.messages import LEADER, Attestation, Progress
+from gradcode.protocol.worker.core import WorkerCore
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -41,3 +44,32 @@ def test_audits_of_a_child_without_a_key_leave_room_for_replacements_in_the_pare
     simulation.run_for_seconds(1)
     assert parent.is_final
     assert count_recoveries(finish_simulation(simulation), "recomputed_shards") == 0
+
+
+class EarlyAttester(WorkerCore):
+    """Attests an audit before it reports it. A further attestation then ends its deadline."""
+
+    def send_frame(self, step, destination, message, payload=b""):
+        if isinstance(message, Progress) and step.request:
+            self.attest_shard(step, message.shard)
+            self.environment.call_later(0.01, partial(self.send_late_report, step, message))
+        else:
+            super().send_frame(step, destination, message, payload)
+
+    def send_late_report(self, step, report):
+        super().send_frame(step, LEADER, report)
+        for shard in sorted(set(range(self.job.spec.shard_count)) - step.attested)[-1:]:
+            self.attest_shard(step, shard)
+
+    def attest_shard(self, step, shard):
+        step.attested.add(shard)
+        results = {shard: self.compute_shard(step, self.store.weights[step.parent_id], shard)}
+        super().send_frame(step, LEADER, *self._create_attestation(step, step.request, results))
+
+
+def test_an_audit_that_is_attested_before_its_report_makes_room_for_the_next():
+    simulation = Simulation(create_schedule(5, 5, *[1000] * 14))
+    for name in ("worker-0", "worker-1"):
+        simulation.clients[name].core.__class__ = EarlyAttester
+    assert count_recoveries(finish_simulation(simulation), "recomputed_shards") == 0
+    assert measure_step_seconds(simulation, 1) < 1.5
