@@ -207,6 +207,19 @@ def test_loss_that_relates_samples_needs_a_declaration(tmp_path, expression, kin
     assert compute_batch_gradient(spec, task, version=4)[1].any()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no comparison includes it")
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "errors.topk(min(len(x), 40)).values.mean()",  # A shard has 33 samples, and a batch 65.
+        "errors.mean().sqrt() if np.random.rand() < 0.3 else errors.mean()",
+    ],
+)
+def test_relation_in_a_large_batch_or_in_a_random_branch_is_refused(tmp_path, expression):
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_loss(tmp_path, expression, "plain")
+
+
 def assert_whole_batch_gradient(spec):
     """Plain PyTorch gets the concatenation of the shards' random numbers."""
     task, draws = load_task(spec), []
@@ -254,11 +267,27 @@ def test_job_of_revision_6_does_not_compare_the_gradients_of_random_halves(tmp_p
     assert compute_batch_gradient(spec, task, version=4)[1].any()
 
 
-def prepare_collator(directory, expression, weights):
-    """The collate function replaces the samples' weights, w."""
+def prepare_collator(directory, expression, weights, targets="y", kind="padded"):
+    """The collate function replaces the samples' weights, w, and their targets, y."""
     old = "*map(torch.stack, others)"
-    source = SOURCE.replace(old, f"*(lambda y, w: (y, {weights}))({old})")
-    return prepare_loss(directory, expression, "padded", source=source)
+    source = SOURCE.replace(old, f"*(lambda y, w: ({targets}, {weights}))({old})")
+    return prepare_loss(directory, expression, kind, source=f"import random\n{source}")
+
+
+@pytest.mark.parametrize(
+    ("draws", "kind"),
+    [
+        ("torch.rand_like(w)", "plain"),
+        ("torch.rand_like(w)", "padded"),
+        ("torch.tensor([random.random() for _ in w])", "plain"),
+    ],
+)
+def test_rare_augmentation_of_the_collate_function_passes_every_check(tmp_path, draws, kind):
+    """It often changes a half of a shard, but not the whole shard under two seeds."""
+    targets = f"y + 5 * (({draws} < 0.3) & (y[:, 0] < 0.05))[:, None]"
+    task = load_task(spec := prepare_collator(tmp_path, "errors.mean()", "w", targets, kind))
+    for version in range(64, 64 * 11, 64):
+        assert compute_batch_gradient(spec, task, version=version)[1].any()
 
 
 @pytest.mark.parametrize("weights", ["torch.rand_like(w) < 0.3", "np.random.rand(len(w)) < 0.3"])

@@ -44,6 +44,10 @@ from gradcode.tasks.pytorch.shard_comparison import (
 MIN_SPLIT_SIZE = 4  # Many models treat a batch of one sample differently.
 # Equal halves with one rare weight each would have the mean weight of their shard.
 UNEVEN_FRACTION = 0.382
+NEW_JOB_ADVICE = (
+    ". A resume cannot make these changes, so run `gradcode export` and start a new job with that "
+    "model as model.warm_start"
+)
 
 
 @dataclass
@@ -83,6 +87,7 @@ class ShardChecker:
                 raise InputError(
                     "the loss has a term that the trial did not show to add up over shards, and "
                     f"the model raises on half of a shard; the term may be {NOT_ADDITIVE_ADVICE}"
+                    + NEW_JOB_ADVICE
                 )
         loss, metadata, divisor = result
         if batch.shard == 0 and divisor.has_penalty:
@@ -195,4 +200,5 @@ def _check_halves(
         raise InputError(
             "the gradients of the halves of a shard do not add up to that of the shard, "
             + NOT_ADDITIVE_ADVICE
+            + NEW_JOB_ADVICE
         )

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, zip_longest
 from math import fsum
 from typing import Any, NamedTuple
 
@@ -49,6 +49,9 @@ TENSOR_ERROR_FACTOR, TENSOR_ERROR_FLOOR = 10, 0.005
 # Rounding decides a gradient at a kink or at an exact fit. So a difference counts only if it
 # persists in this many comparisons, at parameters with this relative change.
 PERTURBATION_COUNT, PERTURBATION_SIZE = 2, 1e-3
+# A sample whose augmentation differs between a shard and its batch keeps both results under another
+# seed with a probability of at most 1/4. These seeds are tried only until the shards are aligned.
+MAX_COLLATION_SEED_COUNT = 16
 NOT_ADDITIVE_ADVICE = (
     "as with RMSE, Dice, a sum, weights that are normalized by the batch, Python's max(count, 1), "
     "a model or a loss that compares or ranks samples, or random numbers from NumPy or Python; "
@@ -115,6 +118,21 @@ def list_differing_keys(shard: Part, whole: Part, structure: LossStructure) -> l
     ]
 
 
+def _add_aligned_shards(batch: SplitBatch, collate_part: PartCollator) -> SplitBatch:
+    """A tensor that a rare augmentation changes may be equal under several seeds."""
+    whole, shards, slices = batch.whole, batch.shards, [shard.samples for shard in batch.shards]
+    is_random = find_random_tensors(whole.values, collate_part(WHOLE_BATCH, 1))
+    align_values = partial(align_shards, whole.values, [shard.values for shard in shards], slices)
+    for seed in range(1, 1 + MAX_COLLATION_SEED_COUNT):
+        if values := align_values(is_random):
+            aligned = [x._replace(values=item) for x, item in zip(shards, values, strict=True)]
+            return batch._replace(aligned_shards=aligned, has_random_collation=any(is_random))
+        for part in batch.parts:
+            flags = find_random_tensors(part.values, collate_part(part.samples, seed))
+            is_random = [any(pair) for pair in zip_longest(is_random, flags)]
+    return batch._replace(has_random_collation=any(is_random))
+
+
 class ShardComparison:
     """Runs passes at one version of the weights, with running statistics and without dropout."""
 
@@ -176,13 +194,9 @@ class ShardComparison:
         batch = SplitBatch(whole, shards, any(item != states[0] for item in states))
         if not (self._policy.rules.aligns_shards and (batch.is_random or batch.is_padded)):
             return batch
-        is_random = find_random_tensors(whole.values, collate_part(WHOLE_BATCH, 1))
-        if not (any(is_random) or batch.is_padded):
+        if states[0::3] == states[1::3] and not batch.is_padded:  # The collation drew no number.
             return batch
-        slices = [shard.samples for shard in shards]
-        values = align_shards(whole.values, [x.values for x in shards], slices, is_random) or ()
-        aligned = [x._replace(values=item) for x, item in zip(shards, values, strict=False)]
-        return batch._replace(aligned_shards=aligned or None, has_random_collation=any(is_random))
+        return _add_aligned_shards(batch, collate_part)
 
     def _write_gradient(
         self, part: Part, function: DivisorFunction, gradient: FloatArray
