@@ -200,6 +200,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [A verdict for each promise at a27a86e](design/promise-verdicts.md)
 - [Contradictions in the documents](design/contradictions.md)
 - [Changed tests and weaker promises](design/changed-tests.md)
+- [Changed tests of 0.5.0: losses, hooks and plans](design/changed-tests-0.5.0-declarations.md)
 - [Changed protocol tests of 0.5.0, and new searches](design/changed-tests-0.5.0-protocol.md)
 
 ### Measurements
@@ -243,6 +244,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
 - [Other NumPy kernels remove honest workers (open)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
+- [The checks miss a relation in a large batch or in a random branch (open)](bugs/pytorch/checks-miss-large-batches-and-random-branches.md)
 - [A few settled series are off by over 5 times (open)](bugs/forecaster/settled-series-are-grossly-wrong.md)
 - [The level mask removed the season, and took temporary levels for changes (open in part)](bugs/forecaster/level-mask-hides-season.md)
 - [A slow restore of the authority withdrew its tokens for good (open in part)](bugs/security/restore-withdraws-live-tokens.md)
@@ -382,6 +384,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A cancelled shipment's covariate stayed in its week's mean](bugs/data/cancelled-shipment-stays-in-mean.md)
 - [An append sent three requests for each planned period](bugs/data/planned-periods-multiply-requests.md)
 - [Withdrawn planned rows stayed in later weeks, and in the week of an idle series](bugs/data/withdrawn-plan-stays-without-target.md)
+- [A listed export gave a day the covariate of its last shipment](bugs/data/listed-export-keeps-the-last-shipment.md)
 
 #### Forecaster
 
@@ -883,6 +886,9 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [An uncalled hook that ends a submodule's evaluation mode is accepted](bugs/pytorch/lightning-hook-ends-the-evaluation-mode-of-a-submodule.md)
 - [A ranking within each sample is refused if its keys are not sample-major](bugs/pytorch/ranking-of-transposed-keys-is-refused.md)
 - [A model with a default metric as its loss was refused](bugs/pytorch/shared-default-metric-is-refused.md)
+- [`count_targets` got the batch after the loss had modified it](bugs/pytorch/count-gets-the-modified-batch.md)
+- [A stacked LSTM with dropout and a pinball loss was refused](bugs/pytorch/recurrent-dropout-is-refused.md)
+- [A rare augmentation in `collate_fn` stopped a job in a checked step](bugs/pytorch/rare-augmentation-stops-the-job.md)
 
 #### Security
 

@@ -28,7 +28,7 @@ trial has not seen. The outcome is a function of the weights and the batch, so t
 | A penalty | A term whose nearest 24 nodes have equal shapes in batches of different sizes. |
 | A penalty in a step whose count is below its limit | The first shard runs other shards' forward passes until it knows the missing count, and adds that to its weight. |
 | A difference at a kink or at an exact fit | Rounding decides it. It counts only if it persists at two perturbations of the parameters by 0.1%. |
-| Dropout, batch normalization | The trial makes the masks constant and uses running statistics, so a Dice term beside them is still refused. If a mask is a loss weight, it also compares with real masks. |
+| Dropout, batch normalization | The trial makes the masks constant and uses running statistics, so a Dice term beside them is still refused. If real masks give a shard a loss weight that its batch lacks, it also compares with those. |
 | Other random tensors | A shard gets its rows of the tensor that the batch drew in the same call, if the distribution's parameters are equal. |
 | Padding, a random `collate_fn` | If the collated shards differ, slices of the collated batch are compared. The collated shards' counts must add up, and together they may have no value more often than the batch, except in a random tensor. A first version that ignored how often a value occurs hid `w / w.max()`. |
 | A loss weight | An operand without a gradient among a term's nearest 24 elementwise nodes and reductions. It only starts a comparison of gradients. |

@@ -65,7 +65,7 @@ It models the documented join, which has two approximations. `docs/covariates.md
 
 - If the tables list only some of a period's elapsed days, the others get the mean of all its stored rows. With only the last export listed, the
   forecast above differed by up to 0.3% in its first rows.
-- A listed export gives a day the value of its last row, and not the mean of its shipments.
+- If several listed files have shipments of one series and day, it gets the last file's. Within one file it gets [their mean](../bugs/data/listed-export-keeps-the-last-shipment.md).
 
 ## Tests
 
