@@ -78,9 +78,10 @@ def _fit_cycle(
 
 
 def has_enough_seasons(features: FeatureSpec) -> bool:
-    """Return whether a context can tell a profile from a level."""
+    """Return whether a context has enough seasons, and these are too short for a trend."""
     period = features.period
-    return 1 < features.season_length == period <= features.context_length // MIN_SEASON_COUNT
+    max_period = features.context_length // MIN_SEASON_COUNT
+    return features.has_short_period and 1 < features.season_length == period <= max_period
 
 
 def fit_pooled_baseline(dataset: Dataset, features: FeatureSpec, revision: int) -> PooledBaseline:

@@ -143,7 +143,9 @@ def estimate_means(
     """
     weights = compute_integral_weights(tuple(levels))
     seasons = _split_seasons(windows.history, features.period)
-    lookback = windows.history if windows.lookback is None else windows.lookback
+    lookback = (
+        windows.history if windows.lookback is None or features.blends_theta else windows.lookback
+    )
     zero_fractions = _compute_zero_fractions(_split_seasons(lookback, features.period))
     # The volume of a sparse series lies above its quantiles, which are 0 up to their noise.
     is_sparse = (zero_fractions > 0.5) & (np.nansum(windows.history, axis=1, keepdims=True) > 0)
