@@ -12,6 +12,8 @@ import pytest
 from data.data_fixtures import create_spec, open_task
 
 from gradcode.common.hashing import compute_digest
+from gradcode.dataset.windows import Windows
+from gradcode.tasks.forecaster.effects import CovariateEffects, EffectTerm
 
 DAYS = np.arange(730)
 IS_HOLIDAY = np.isin(DAYS % 365, [0, 17, 120, 194, 358, 359])
@@ -67,6 +69,22 @@ def test_a_few_negative_targets_keep_the_factors(tmp_path):
     [term] = effects.terms
     assert effects.form == "factor"
     assert term.values[1] / term.values[0] == pytest.approx(0.4, rel=0.15)
+
+
+def test_one_holiday_in_a_wrong_unit_keeps_the_factors(tmp_path):
+    targets = draw_lanes(0, {0: 0.2}, lane_count=40)
+    targets[:, 485] *= 1000
+    assert fit_effects(tmp_path, targets, holiday=1 * IS_HOLIDAY).form == "factor"
+
+
+def test_busy_context_refutes_a_closure_and_one_sparse_shipment_does_not():
+    term = EffectTerm(0, 0, (0, 1), (1, 0.001), 0)
+    effects = CovariateEffects("factor", (term,), season_length=7, tests_refutations=True)
+    flags = np.float32(np.tile(np.isin(np.arange(70), [20, 30, 60]), (2, 1, 1)))
+    history = np.float32([9 + np.arange(56) % 3, 3 * (np.arange(56) % 4 == 0)])
+    indices, targets = np.arange(2), np.zeros((2, 14), np.float32)
+    windows = Windows(indices, indices, history, targets, flags, [[], []], ["a", "b"], indices < 0)
+    assert effects.compute_checked_values(windows)[:, 60] == pytest.approx([1, 0.001])
 
 
 FIT_PROGRAM = """

@@ -70,3 +70,31 @@ def test_warm_start_keeps_the_network_of_an_earlier_release(tmp_path, caplog):
         assert not spec.inputs.ignores_warm_start
         assert (open_task(spec).features.pooled_baseline is not None) == has_baseline
         assert ("train once without model.warm_start" in caplog.text) != has_baseline
+
+
+def test_series_with_only_a_quiet_weekday_is_not_scaled_up():
+    history = np.where(np.arange(56) == 55, 800, np.nan)
+    np.testing.assert_allclose(fit_histories([history]).means[:, -14:], 800, rtol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("steps", "value"), [([30], -1), ([49, 50], 0)], ids=["return", "unmarked_outage"]
+)
+def test_a_few_unusual_values_keep_the_level_and_the_profile(steps, value):
+    history = np.random.default_rng(0).poisson(3000 * FACTORS[:56], (20, 56))
+    history[:, steps] = value
+    actual = fit_histories(history).means[:, -14:].mean(axis=0)
+    np.testing.assert_allclose(actual, 3000 * FACTORS[56:], rtol=0.1)
+
+
+def test_sharp_annual_peak_is_left_to_the_network(tmp_path):
+    targets = np.random.default_rng(0).poisson(np.where(DAYS % 365 // 30 == 5, 150, 50), (20, 730))
+    features = open_task(create_spec(tmp_path, write_lanes(tmp_path, targets))).features
+    assert features.pooled_baseline.annual_cycle == ()
+
+
+@pytest.mark.parametrize("factor", [1, 0.45])
+def test_mean_reads_earlier_contexts_only_if_the_table_has_kept_its_level(tmp_path, factor):
+    targets = np.random.default_rng(0).poisson(np.where(DAYS < 660, 0.5, 0.5 * factor), (200, 730))
+    features = open_task(create_spec(tmp_path, write_lanes(tmp_path, targets))).features
+    assert features.pooled_baseline.has_steady_levels == (factor == 1)

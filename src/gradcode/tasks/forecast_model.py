@@ -52,11 +52,7 @@ class ForecastModel(Struct, frozen=True):
 def choose_export_version(features: FeatureSpec, seasonal_naive_weight: float) -> int:
     """Return the lowest format_version whose readers forecast correctly."""
     effects = features.covariate_effects
-    if (
-        features.pooled_baseline
-        or features.blends_theta
-        or (effects and effects.trusts_small_factors)
-    ):
+    if features.pooled_baseline or features.blends_theta or (effects and effects.tests_refutations):
         return NEWEST_VERSION
     if features.selects_lasting_levels:
         return LASTING_LEVELS_VERSION

@@ -15,6 +15,7 @@ from gradcode.schema.task import FloatArray
 MONTH, MONTH_COUNT = 31_556_952 // 12, 12
 MIN_COVERAGE = 0.75  # Of a month's targets, over those of the series' fullest month.
 MIN_CHANGE_VARIANCE = 0.05**2  # Of one series' relative change in a month, however busy it is.
+MAX_CHANGE = 0.35  # In a month. Interpolation would spread a sharper peak; the network learns it.
 MIN_PAIR_COUNT = 6  # Of changes that are a year apart.
 
 
@@ -78,7 +79,8 @@ def fit_annual_cycle(
     for position in range(1, MONTH_COUNT + 1):
         samples = [x for month, x in changes.items() if (month - position) % MONTH_COUNT == 0]
         change = fsum(samples) / max(len(samples) + noise / signal, 1)
-        change = min(max(change, -1.0), 1.0)
+        if abs(change) > MAX_CHANGE:
+            return ()
         values.append(values[-1] * (2 + change) / (2 - change))
     # The cycle must close.
     values = [x / (1 + (values[-1] - 1) * month / MONTH_COUNT) for month, x in enumerate(values)]

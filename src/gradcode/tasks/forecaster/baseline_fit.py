@@ -7,11 +7,12 @@ from msgspec.structs import replace
 from numpy.lib.stride_tricks import sliding_window_view
 
 from gradcode.dataset.reader import Dataset
-from gradcode.dataset.windows import Windows
+from gradcode.dataset.windows import WindowReader, Windows, merge_windows
 from gradcode.tasks.forecaster.annual_cycle import fit_annual_cycle
 from gradcode.tasks.forecaster.effects import remove_effects
 from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
-from gradcode.tasks.forecaster.history_sample import HistorySampler
+from gradcode.tasks.forecaster.history_sample import SAMPLED_PANEL_COUNT, HistorySampler
+from gradcode.tasks.forecaster.means import LEVEL_CONTEXT_COUNT, forecast_pooled_means
 from gradcode.tasks.forecaster.pooled_baseline import PooledBaseline, fit_contexts
 from gradcode.tasks.forecaster.regression import TINY, select_rows, sum_groups
 
@@ -22,6 +23,7 @@ CANDIDATES = {
 }
 PROFILE_PRIOR_COUNT = 20  # The nonzero targets at which a context has half its weight.
 PRIOR_WEIGHT = 1e-3  # Of a flat profile, for a phase without targets.
+MAX_LEVEL_CHANGE = 0.07
 MAX_QUADRATIC_ERROR = 3  # In scales. The loss of a larger error is about linear.
 
 
@@ -77,6 +79,28 @@ def _fit_cycle(
     return fit_annual_cycle(targets, exposures, features.frequency.compute_times(indices))
 
 
+def _compare_newest_levels(
+    dataset: Dataset, features: FeatureSpec, baseline: PooledBaseline
+) -> bool:
+    """Return whether the newest context of the mean series has the level of the earlier ones.
+
+    One sparse series cannot show a change that the whole table has had.
+    """
+    length, ratios = features.context_length, []
+    reader = WindowReader(dataset, LEVEL_CONTEXT_COUNT * length, features.horizon)
+    stride = -(-dataset.panel_count // SAMPLED_PANEL_COUNT)
+    for earlier in merge_windows(reader.iterate_forecast_windows(stride)):
+        covariates = earlier.covariates[:, :, -length - features.horizon :]
+        windows = replace(earlier, history=earlier.history[:, -length:], covariates=covariates)
+        rows = np.arange(len(windows.ids))
+        newest, total = (
+            sum_groups(rows, forecast_pooled_means(features, baseline, part).astype(np.float64))
+            for part in (windows, earlier)
+        )
+        ratios += (newest[total > 0] / total[total > 0]).clip(0, LEVEL_CONTEXT_COUNT).tolist()
+    return abs(fsum(ratios) - len(ratios)) < MAX_LEVEL_CHANGE * len(ratios)
+
+
 def has_enough_seasons(features: FeatureSpec) -> bool:
     """Return whether a context has enough seasons, and these are too short for a trend."""
     period = features.period
@@ -89,7 +113,7 @@ def fit_pooled_baseline(dataset: Dataset, features: FeatureSpec, revision: int) 
     sample = HistorySampler(dataset, features, revision).read_sample()
     windows, _ = filter_windows(features, _cut_windows(sample, features))
     best = PooledBaseline(_fit_profile(windows, period), 0.016, 6.4e-5)
-    best = replace(best, annual_cycle=_fit_cycle(sample, features, best.profile))
+    cycle = _fit_cycle(sample, features, best.profile)
     frequency, horizon = features.frequency, features.horizon
     scales = fit_contexts(best, frequency, windows).scales[:, -horizon:]
     is_scored = ~np.isnan(windows.targets) & (scales > 0)
@@ -99,6 +123,8 @@ def fit_pooled_baseline(dataset: Dataset, features: FeatureSpec, revision: int) 
         errors = (forecasts.astype(np.float64) - windows.targets)[is_scored] / scales[is_scored]
         return fsum(np.sqrt(MAX_QUADRATIC_ERROR**2 + np.square(errors)).tolist())
 
+    best = replace(best, annual_cycle=cycle)
     for name, values in CANDIDATES.items():
         best = min((replace(best, **{name: value}) for value in values), key=compute_loss)
-    return best
+    best = min(replace(best, annual_cycle=()), best, key=compute_loss)
+    return replace(best, has_steady_levels=_compare_newest_levels(dataset, features, best))

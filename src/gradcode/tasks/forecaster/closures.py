@@ -193,7 +193,7 @@ def add_earlier_evidence(
         )
     if features.selects_lasting_levels and is_daily(features.frequency):
         windows = _mask_single_peaks(features, effects, windows, read_earlier_windows)
-    if effects is None or effects.trusts_small_factors:
+    if effects is None:
         return windows
     length, factors = features.context_length, effects.compute_values(windows)
     open_limits = MIN_RELATIVE_FACTOR * factors[:, length:].max(axis=1)

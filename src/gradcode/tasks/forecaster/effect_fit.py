@@ -11,6 +11,7 @@ from math import fsum
 from typing import Any
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from gradcode.dataset.manifest import MAX_INDEXED_SERIES_COUNT
@@ -30,6 +31,7 @@ from gradcode.tasks.forecaster.history_sample import HistorySampler
 from gradcode.tasks.forecaster.interactions import iterate_interactions
 from gradcode.tasks.forecaster.regression import (
     PARTIAL_EVIDENCE,
+    RESOLUTION,
     TINY,
     Regression,
     select_rows,
@@ -259,7 +261,7 @@ class _TermSelector:
         return False
 
     def sum_squared_errors(self) -> Float64Array:
-        """Return [series]. The shared values count too, since they apply to a new series."""
+        """Return [block]. The shared values count too, since they apply to a new series."""
         shared = {
             k: replace(t, series_values={}, category_values={}) for k, t in self.terms.items()
         }
@@ -267,14 +269,16 @@ class _TermSelector:
             self.regression.compute_errors(_compute_effects(self.regression, terms))
             for terms in (self.terms, shared)
         )
-        return sum_groups(np.arange(len(first)), np.square(first) + np.square(second))
+        floors = RESOLUTION * np.nan_to_num(self.regression.windows.targets).astype(np.float64)
+        squares = np.square(first) + np.square(second) + np.square(floors)
+        return sum_groups(self.regression.blocks, squares)
 
 
 def _compute_gain(old: _TermSelector, new: _TermSelector) -> float:
-    """Return the mean fraction by which new lowers the squared error of a series."""
+    """Return the mean fraction by which new lowers the squared error of a series' block."""
     old_errors, new_errors = old.sum_squared_errors(), new.sum_squared_errors()
     gains = (old_errors - new_errors) / (np.maximum(old_errors, new_errors) + TINY)
-    return fsum(gains) / len(gains)
+    return fsum(gains) / max(int(np.count_nonzero(old_errors + new_errors)), 1)
 
 
 def _fit_all_series(
@@ -336,6 +340,5 @@ def fit_covariate_effects(
     if not terms and not idle_terms:
         return None
     parts = tuple(terms.values()), tuple(idle_terms.values())
-    if get_job_rules(revision).pools_series:
-        return CovariateEffects(best.regression.form, *parts, trusts_small_factors=True)
-    return CovariateEffects(best.regression.form, *parts, features.season_length)
+    effects = CovariateEffects(best.regression.form, *parts, features.season_length)
+    return replace(effects, tests_refutations=get_job_rules(revision).pools_series or UNSET)

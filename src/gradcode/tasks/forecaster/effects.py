@@ -16,6 +16,7 @@ from gradcode.schema.task import FloatArray
 
 # Of a context's mean factor. Dividing a target by a smaller factor would amplify its noise.
 MIN_RELATIVE_FACTOR = 0.2
+MIN_REFUTATION_CHI_SQUARED = 6  # Of the targets at small factors, in the noise of the others.
 MAX_SEASON_COUNT = 8
 MIN_SEASON_COUNT = 4  # Of a context whose phases have their own usual targets.
 
@@ -113,8 +114,8 @@ class CovariateEffects(Struct, frozen=True):
     # Offsets that alone give the forecast after a context of zeros, which has no scale.
     idle_terms: tuple[EffectTerm, ...] = ()
     season_length: int | UnsetType = UNSET  # From revision 6, for compute_checked_values.
-    # From revision 7, the fit alone decides which series ignore a closure.
-    trusts_small_factors: bool | UnsetType = UNSET
+    # From revision 7, one shipment of a sparse series refutes no small factor.
+    tests_refutations: bool | UnsetType = UNSET
 
     def compute_values(self, windows: Windows) -> Float64Array:
         """Return [sample, time]: the combined effect of all terms."""
@@ -126,15 +127,20 @@ class CovariateEffects(Struct, frozen=True):
     def compute_checked_values(self, windows: Windows) -> Float64Array:
         """Like compute_values, without the small factors of a window whose context refutes them."""
         values, length = self.compute_values(windows), windows.history.shape[1]
-        if self.form == "offset" or self.trusts_small_factors:
+        if self.form == "offset":
             return values
         is_small, is_present = find_small_factors(values, windows), ~np.isnan(windows.history)
         masks = is_small[:, :length] & is_present, ~is_small[:, :length] & is_present
         small_means, other_means = (_average_rows(np.abs(windows.history), m) for m in masks)
+        is_significant, usual = True, other_means
         if self.season_length and length >= MIN_SEASON_COUNT * self.season_length:
             usual = _average_phases(np.abs(windows.history), masks[1], self.season_length)
             other_means = np.maximum(other_means, _average_rows(usual, masks[0]))
-        stays_open = (2 * small_means > other_means)[:, 0] | windows.stays_open
+        if self.tests_refutations:
+            variances = _average_rows(np.square(np.abs(windows.history) - usual), masks[1])
+            information = masks[0].sum(axis=1, keepdims=True) * np.square(small_means)
+            is_significant = information > MIN_REFUTATION_CHI_SQUARED * variances
+        stays_open = ((2 * small_means > other_means) & is_significant)[:, 0] | windows.stays_open
         is_refuted = is_small & stays_open[:, None]
         return np.where(is_refuted, _average_rows(values[:, :length], masks[1]), values)
 

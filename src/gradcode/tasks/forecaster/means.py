@@ -79,20 +79,15 @@ def _average_phases(history: FloatArray, period: int) -> np.ndarray:
     return np.asarray(levels + shares * (_divide_or_zero(sums, counts) - levels))
 
 
-def _forecast_pooled_means(
-    features: FeatureSpec, baseline: PooledBaseline, filtered: Windows, earlier: Windows | None
-) -> np.ndarray:
-    """earlier gives the level. The profile is that of filtered, because a schedule can change."""
-    frequency, horizon = features.frequency, features.horizon
-    means = fit_contexts(baseline, frequency, filtered).means[:, -horizon:]
-    if earlier is None:
-        return means
+def forecast_pooled_means(
+    features: FeatureSpec, baseline: PooledBaseline, windows: Windows
+) -> FloatArray:
+    """Return [sample, horizon] without covariate effects. The history may have several contexts."""
     # The variance of a trend grows with the square of the span, unlike that of a drift.
-    baseline = replace(baseline, drift_variance=LEVEL_CONTEXT_COUNT * baseline.drift_variance)
-    earlier, _ = filter_windows(features, earlier)
-    long_means = fit_contexts(baseline, frequency, earlier).means[:, -horizon:]
-    totals, long_totals = (part.sum(axis=1, keepdims=True) for part in (means, long_means))
-    return np.where(totals > 0, means * _divide_or_zero(long_totals, totals), long_means)
+    count = windows.history.shape[1] // features.context_length
+    baseline = replace(baseline, drift_variance=count * baseline.drift_variance)
+    filtered, _ = filter_windows(features, windows)
+    return fit_contexts(baseline, features.frequency, filtered).means[:, -features.horizon :]
 
 
 def _forecast_context_means(
@@ -104,10 +99,14 @@ def _forecast_context_means(
     )
     filtered, values = filter_windows(features, windows)
     history, effects, period = filtered.history, features.covariate_effects, features.period
-    if features.pooled_baseline is None:
+    if (baseline := features.pooled_baseline) is None:
         means = _average_phases(history, period)[:, np.arange(features.horizon) % period]
     else:
-        means = _forecast_pooled_means(features, features.pooled_baseline, filtered, earlier)
+        means = fit_contexts(baseline, features.frequency, filtered).means[:, -features.horizon :]
+        if earlier is not None:  # It gives the level. The profile stays, as a schedule can change.
+            long_means = forecast_pooled_means(features, baseline, earlier)
+            totals, long_totals = (part.sum(axis=1, keepdims=True) for part in (means, long_means))
+            means = np.where(totals > 0, means * _divide_or_zero(long_totals, totals), long_means)
     if effects is not None and values is not None:
         # An offset does not apply to a series that has stopped.
         is_active = ((windows.history != 0) & ~np.isnan(history)).any(axis=1, keepdims=True)

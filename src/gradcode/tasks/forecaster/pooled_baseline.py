@@ -23,6 +23,9 @@ PROFILE_EVIDENCE, DRIFT_EVIDENCE = 2.5, 1.5
 MAX_RESIDUAL = 1.5  # In standard deviations, as in Huber's estimate of a mean.
 SPARSE_FRACTIONS = 0.4, 0.7  # Of zeros. Between them, a center falls from the mean to 0.
 MEDIAN_SHIFT = 0.2  # In dispersions below the mean: 1/6 for Poisson counts, 1/3 for a gamma.
+MIN_EXPOSURE = 0.6  # The mean of the profile over the targets of a context.
+MAX_NEGATIVE_SHARE = 0.1  # Of the magnitudes of a context that is not signed, such as returns.
+NORMAL_DEVIATION_RATIO = 1.25  # The standard deviation over the mean absolute one.
 MAX_GAIN = 0.5
 MIN_SHAPE = 0.02  # The variance of a phase, over that of the mean phase.
 MIN_RELATIVE_SCALE = 0.01
@@ -34,6 +37,7 @@ class PooledBaseline(Struct, frozen=True):
     profile_variance: float  # Of a series' profile around it, in relative terms.
     drift_variance: float  # Of the relative change of a level in one time step.
     annual_cycle: tuple[float, ...] = ()  # See fit_annual_cycle.
+    has_steady_levels: bool = False  # Whether the column mean reads LEVEL_CONTEXT_COUNT contexts.
 
 
 class BaselineFit(NamedTuple):
@@ -61,24 +65,31 @@ class _Contexts:
     """The variance of a target is proportional to its mean, unless its context is signed."""
 
     def __init__(
-        self, baseline: PooledBaseline, history: FloatArray, origins: IntegerArray
+        self,
+        baseline: PooledBaseline,
+        history: FloatArray,
+        origins: IntegerArray,
+        is_signed: np.ndarray,
     ) -> None:
         period, self._baseline = len(baseline.profile), baseline
         values = np.ascontiguousarray(history[:, history.shape[1] % period :].T)
         self.units = np.fmax.reduce(np.abs(values), axis=0, initial=1e-30)  # Squares stay finite.
-        self._is_signed = np.fmin.reduce(values, axis=0) < 0
+        self._is_signed = is_signed
         values = (values / self.units).reshape(len(values) // period, period, len(history))
         self._flags = (~np.isnan(values)).astype(np.float32)
         self._values = np.where(np.isnan(values), np.float32(0), values)
         self._counts, self._sums = _sum_rows(self._flags), _sum_rows(self._values)
         phases = (origins + np.arange(period)[:, None]) % period
         profile = np.array(baseline.profile, np.float32)[phases]
-        profile[:, self._is_signed] = 1
+        # A series that has only the table's quiet phases contradicts its profile.
+        is_unusual = _sum_rows(profile * self._counts) < MIN_EXPOSURE * _sum_rows(self._counts)
+        profile[:, is_signed | is_unusual] = 1
         self._levels = _sum_rows(self._sums) / (_sum_rows(profile * self._counts) + TINY)
         self._pooled_means = self._levels * profile
 
     def _compute_shapes(self, means: np.ndarray) -> FloatArray:
-        return np.where(self._is_signed, np.float32(1), means / (np.abs(self._levels) + TINY))
+        shapes = np.maximum(means, 0) / (np.abs(self._levels) + TINY)
+        return np.where(self._is_signed, np.float32(1), shapes)
 
     def fit_profile(self) -> tuple[FloatArray, FloatArray]:
         """Return the mean of each phase, and [sample]: the degrees of freedom that remain."""
@@ -103,8 +114,16 @@ class _Contexts:
         degrees = _sum_rows(counts - shares * np.sign(counts)) - 1
         return pooled_means + shares * differences, np.maximum(degrees, 1)
 
+    def _measure_variances(self, errors: FloatArray, degrees: FloatArray) -> tuple[FloatArray, ...]:
+        """Return the variance of errors, and the noise, which successive differences show."""
+        pairs = self._flags * _delay_steps(self._flags)
+        pair_counts, variances = _sum_steps(pairs), _sum_steps(np.square(errors)) / degrees
+        noise = _sum_steps(np.square(errors - _delay_steps(errors)) * pairs)
+        noise *= _sum_rows(self._counts) / (2 * degrees * np.maximum(pair_counts, 1))
+        return variances, np.where(pair_counts > 0, np.minimum(noise, variances), variances)
+
     def fit_level(self, means: FloatArray, degrees: FloatArray) -> tuple[FloatArray, ...]:
-        """Return BaselineFit by phase. Successive differences have the noise but no drift."""
+        """Return BaselineFit by phase."""
         flags, shapes = self._flags, self._compute_shapes(means)
         exposures, spreads = shapes * flags, np.sqrt(np.maximum(shapes, MIN_SHAPE))
 
@@ -113,22 +132,22 @@ class _Contexts:
 
         means = means + compute_mean_shifts((self._values - means) * flags)
         residuals = (self._values - means) * flags
-        errors, pairs = residuals / spreads, flags * _delay_steps(flags)
-        changes, pair_counts = (errors - _delay_steps(errors)) * pairs, _sum_steps(pairs)
-        variances = _sum_steps(np.square(errors)) / degrees
-        corrections = _sum_rows(self._counts) / (2 * degrees)
-        noise = _sum_steps(np.square(changes)) * corrections / np.maximum(pair_counts, 1)
-        noise = np.where(pair_counts > 0, np.minimum(noise, variances), variances)
-        # The variance of a random walk around its mean is a sixth of that of its end.
-        own_drifts = (variances - DRIFT_EVIDENCE * noise) * np.float32(
-            6 / (len(flags) * len(means))
-        )
-        drifts = np.float32(self._baseline.drift_variance) * np.square(self._levels)
-        drifts = np.maximum(drifts, own_drifts)
-        gains = np.minimum(2 / (1 + np.sqrt(1 + 4 * noise / (drifts + TINY))), MAX_GAIN)
-        limits = MAX_RESIDUAL * np.sqrt(variances) * spreads
+        _, noise = self._measure_variances(residuals / spreads, degrees)
+        deviations = _sum_steps(np.abs(residuals) / spreads) / degrees
+        limits = MAX_RESIDUAL * NORMAL_DEVIATION_RATIO * deviations * spreads
         residuals = residuals.clip(-limits, limits)
         residuals -= compute_mean_shifts(residuals) * flags
+        # Drifts are in units of the noise. A random walk's variance around its mean is a sixth of
+        # that of its end.
+        variances, robust_noise = self._measure_variances(residuals / spreads, degrees)
+        own_drifts = (variances / (robust_noise + TINY) - DRIFT_EVIDENCE) * (
+            6 / flags[:, :, 0].size
+        )
+        drifts = (
+            np.float32(self._baseline.drift_variance) * np.square(self._levels) / (noise + TINY)
+        )
+        gains = 2 / (1 + np.sqrt(1 + 4 / (np.maximum(drifts, own_drifts) + TINY)))
+        gains = np.minimum(gains, MAX_GAIN)
         shifts = weights = np.zeros_like(gains)
         steps = (part.reshape(-1, len(gains)) for part in (residuals, exposures, 1 - gains * flags))
         for residual, exposure, decay in zip(*steps, strict=True):
@@ -147,11 +166,14 @@ class _Contexts:
 def fit_contexts(baseline: PooledBaseline, frequency: Frequency, windows: Windows) -> BaselineFit:
     history, origins, horizon = windows.history, windows.origins, windows.targets.shape[1]
     length = history.shape[1]
+    is_signed = np.asarray((history < 0).any(axis=1))
+    negatives, positives = (np.fmax(sign * history[is_signed], 0) for sign in (-1, 1))
+    is_signed[is_signed] = _sum_rows(negatives.T) > MAX_NEGATIVE_SHARE * _sum_rows(positives.T)
     if cycle := baseline.annual_cycle:
         factors = compute_annual_factors(cycle, frequency, origins - length, length + horizon)
-        factors[(history < 0).any(axis=1)] = 1
+        factors[is_signed] = 1
         history = history / factors[:, :length]
-    contexts = _Contexts(baseline, history, origins)
+    contexts = _Contexts(baseline, history, origins, is_signed)
     parts = contexts.fit_level(*contexts.fit_profile())
     means, scales, centers = ((part * contexts.units).T for part in parts)
     phases = np.arange(-length, horizon) % len(baseline.profile)

@@ -90,8 +90,8 @@ class Regression:
         scales = self._magnitude_sums / self._counts if form == "factor" else self._ranges / 2
         self._resolutions = RESOLUTION * scales
         self._block_count = -(-length // block_length)
-        self._blocks = np.arange(series_count)[:, None] * self._block_count
-        self._blocks = self._blocks + np.arange(length) * self._block_count // length
+        self.blocks = np.arange(series_count)[:, None] * self._block_count
+        self.blocks = self.blocks + np.arange(length) * self._block_count // length
 
     def select_series(self, rows: IntegerArray) -> "Regression":
         windows = select_rows(self.windows, rows)
@@ -123,12 +123,12 @@ class Regression:
             minimums = np.square(self._resolutions)
         residuals = self._targets - means
         squares, expected_squares = (
-            sum_groups(self._blocks, part).reshape(len(means), -1)
+            sum_groups(self.blocks, part).reshape(len(means), -1)
             for part in (np.square(residuals), shapes * (1 - shares))
         )
         ratios = squares / (expected_squares + TINY)
         ratios += np.nan_to_num(compute_medians(ratios, expected_squares > 0))
-        return Fit(means, residuals, shapes, (ratios / 2).take(self._blocks) + minimums)
+        return Fit(means, residuals, shapes, (ratios / 2).take(self.blocks) + minimums)
 
     def compute_errors(self, effects: Float64Array) -> Float64Array:
         """Return the residuals, corrected for leverage. A target without neighbors is its own."""
@@ -228,7 +228,7 @@ class Regression:
             return sum_groups(date_groups, np.square(sum_groups(dates, values)))
 
         gains, scores = sum_groups(groups, weights * changes), weights * new.residuals
-        block_squares = np.square(sum_groups(self._blocks, scores)).reshape(len(groups), -1)
+        block_squares = np.square(sum_groups(self.blocks, scores)).reshape(len(groups), -1)
         loadings = shapes if self.form == "factor" else shapes * np.sqrt(new.dispersions)
         information = np.square(loadings) * precisions
         excess = sum_date_squares(loadings * precisions * new.residuals)
@@ -239,7 +239,7 @@ class Regression:
             sum_groups(groups, block_squares),
             gains + shock_variances * sum_date_squares(weights * loadings),
         ]
-        block_gains = sum_groups(self._blocks, weights * changes + 2 * scores)
+        block_gains = sum_groups(self.blocks, weights * changes + 2 * scores)
         block_gains = block_gains.reshape(len(groups), -1)  # In weighted squared residuals.
         total_gains = sum_groups(groups, block_gains)
         block_gains[:, 1:] += block_gains[:, :-1].copy()

@@ -244,7 +244,8 @@ class Predictor:
         summary.series_count = int(is_current.sum())
         if self._model.description.architecture.has_series_ids:
             summary.unknown_series_count = int((translated.series[is_current] < 0).sum())
-        earlier = self._read_level_windows(windows) if features.pooled_baseline else None
+        is_steady = features.pooled_baseline and features.pooled_baseline.has_steady_levels
+        earlier = self._read_level_windows(windows) if is_steady else None
         means = estimate_means(features, translated, quantiles, self._levels, earlier)
         return Forecasts(windows, dates, quantiles, means, flags, summary)
 
