@@ -199,12 +199,12 @@ def _add_escape(attack: Attack, random: Random) -> Attack:
         ),
         group_count=4,
         group_size=12,
-        shards_per_group=random.choice((4, 6)),
+        shards_per_group=(shard_count := random.choice((4, 6))),
         relay_count=0,
         has_hosted_relays=random.random() < 0.6,
         audit_thread_count=1,
         step_count=random.choice((1, 2)),
-        gradient_capacities=(random.choice((MIN_GRADIENT_CAPACITY, 1000)),),
+        gradient_capacities=(random.choice((shard_count + 1, 1000)),),
     )
     lie = replace(attack.tactics[0], forgery="unit", carrier="parts", attestation="true")
     return replace(
