@@ -181,6 +181,14 @@ class Oracle:
         return values[:, :, :-1]  # The last period may lack days.
 
 
+def average_days(rows):
+    """Give each shipment of a listed file the mean x of its series and day."""
+    values = defaultdict(list)
+    for name, day, y, x in rows:
+        values[name, day] += [x] if y else []
+    return [(name, day, y, fmean(values[name, day]) if y else x) for name, day, y, x in rows]
+
+
 def write_rows(path, rows):
     lines = (f"{name},{FIRST_DATE + timedelta(day)},{y or ''},{x}\n" for name, day, y, x in rows)
     path.write_text("unique_id,ds,y,x\n" + "".join(lines))
@@ -247,7 +255,7 @@ def run_sequence(seed, plan_location, directory, prepare_earlier=prepare_with_pl
         except InputError as error:
             is_unchanged = pointer == (pointer_file.exists() and pointer_file.read_bytes())
             return "refused" if is_unchanged else "wrong", f"delivery {index}: {error}"
-        listed_rows = [row for name in sorted(file_rows) for row in file_rows[name]]
+        listed_rows = [row for name in sorted(file_rows) for row in average_days(file_rows[name])]
         covariate_rows = {"separate": plan, "listed": listed_rows, "mixed": []}[plan_location]
         expected = oracle.compute_values(covariate_rows)
         actual = read_values(location, config, expected.shape[2], str(directory / "join"))
