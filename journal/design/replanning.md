@@ -31,6 +31,37 @@ its sum did.
 
 A false attestation in a replaced attempt stays unproven if no honest worker had signed that shard under the same key. It affects no sum.
 
+## Results
+
+The longest interval after the fault, in `simulation.fleet` with 480 workers, shards of 0.7 s and two seeds:
+
+| Fault | 375c741 | Shards that its leader computed | Now | A step of the survivors |
+| --- | --- | --- | --- | --- |
+| A follower's site is lost | 31.0 and 32.4 s | 40 | 4.5 and 4.9 s | 3.0 s |
+| 80% of the workers are lost | 155 and 38 s | 54 and 36 | 18.8 and 17.0 s | 11 s |
+
+Churn of 2% a second, with a return after 1 s, makes the steps of 144 simulated workers 7 to 9% longer (four seeds). Half of that is the absent workers.
+
+`benchmarks/fleet_changes.py --workers 96 --parameters 50000` gave these lost steps, at 1.7 s a step. Each is one run on three cores of a loaded machine.
+At that size the leader needs only eight steps' time for all shards, so 480 workers should show larger differences. Every digest was that of a clean run.
+
+| Case | 375c741 | Now | Goal |
+| --- | --- | --- | --- |
+| `restart` | 1.0 | 0.9 | 3 |
+| `site` | 0.8 | -1.1, which shows the noise | 2 |
+| `replace_95` | 4.6 | 2.8 | 2 |
+| `replace_all` | 1.7 | 1.0 | 2 |
+
+In `replace_95` the workers arrived over several seconds. The second replan took 46 of the 96, and a third would have had to save four steps.
+
+## What remains
+
+- **The download of the weights.** In the simulation with the links of 200M, 182 to 192 workers that join without any weights saturate the leader's link.
+  Updates then arrive late, workers ask for further snapshots, and single intervals take 50 to 300 s. No plan can shorten that.
+- **Survivors without a home group.** After a random loss of 95% of 480, few home groups keep `b + 1` workers. Those must sign every
+  shard, or else the leader computes all, so a plan on the survivors saves little.
+- **Bundles for the remaining budgets.** A new attempt forms the usual teams. If few survivors have room for a message, fewer and longer bundles would still let them send everything.
+
 ## What failed
 
 All figures here are from `simulation.fleet` with 480 workers, shards of 0.7 s and steps of 2.3 s.
