@@ -36,15 +36,27 @@ finds, but a loss here is real. The baseline is the median of the last three sea
 These were rejected by reasoning, and the fifth also by a test. A first version divided the squared errors by each window's level, which
 the large event had raised, and failed that test.
 
+An independent test then changed three things.
+
+- The first version took the events from the mean covariate of all series. With regional holidays or promotions, most dates
+  had one, and it held 0 of 12 planted terms. Each series now has its own events, and a total adds only the series that are in the group.
+  Such a total can be one sparse series, so the excess of the squared error must be four times that series' noise elsewhere.
+  It holds 5 of those 12, including both with a factor of 4 after the event in all series.
+- Two time steps suffice, where three were needed.
+- An excess was a fraction of its window's level, so the off-season of a harvest decided the median and failed a good model. The
+  level is now at least the series' mean.
+
 ## Results
 
-The jobs had 200,000 parameters and 200 steps of 1,024 samples, and the forecaster of 0.4.1. The thresholds were chosen before any run.
+The jobs had 200,000 parameters and 200 steps of 1,024 samples, and the forecaster of 0.4.1. The thresholds were chosen before any run, and these runs used the first version.
 
 - On the 38 tables of `benchmarks/public_dataset.py` at three dates, the new conditions failed no model that the others passed. The
   largest ratio of a tier to seasonal naive was 2.17, on the prisoners, which already fail.
+- That test planted a wrong factor before or after a holiday of all series, and the gate held 20 of 20 such models.
 - On three tables of shipments, all three models failed for their busiest lanes, one of them only through the new conditions.
 
 ## Limits
 
-An event with fewer than three time steps in those 32 horizons is not judged, and hourly data has only 32 days in them. A wrong factor
-between about 0.75 and 1.25 is within the margin. With over 2,688 series, the busiest are those of the validation's sample.
+An event with a single time step in those 32 horizons is not judged, and hourly data has only 32 days in them. A wrong factor
+between about 0.75 and 1.25 is within the margin, and so is a wrong term of one series that has a small share of the total.
+A wrong factor on the event itself passes as long as it is closer than no factor. With over 2,688 series, the busiest are those of the validation's sample.

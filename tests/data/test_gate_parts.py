@@ -17,10 +17,11 @@ LANE_RATES = np.append([2000, 1500], 400 / np.arange(3, LANE_COUNT + 1))
 MEANS = np.outer(LANE_RATES, WEEKDAY_FACTORS[DAYS % 7] * np.where(IS_HOLIDAY, 0.15, 1))
 
 
-def create_task(directory, means, first_days=(0,) * LANE_COUNT):
+def create_task(directory, means, first_days=(0,) * LANE_COUNT, is_holiday=IS_HOLIDAY):
+    flags = np.broadcast_to(is_holiday, means.shape)
     counts = np.random.default_rng(0).poisson(means)
     rows = [
-        (f"{lane:02}", get_date(day), count if day < DAY_COUNT else "", int(IS_HOLIDAY[day]))
+        (f"{lane:02}", get_date(day), count if day < DAY_COUNT else "", int(flags[lane, day]))
         for (lane, day), count in np.ndenumerate(counts)
         if day >= first_days[lane]
     ]
@@ -89,3 +90,32 @@ def test_wrong_busiest_lanes_fail_although_the_whole_is_within_the_margin(task):
     assert metrics["validation_wape"] < 1.1 * metrics["seasonal_naive_wape"]
     assert verdict.result == "failed"
     assert "for the series of high volume" in verdict.reason
+
+
+@pytest.mark.parametrize(("factor", "expected_result"), [(1, "passed"), (3, "failed")])
+def test_effect_after_the_events_of_single_lanes(tmp_path, factor, expected_result):
+    is_holiday = (np.random.default_rng(1).random(MEANS.shape) < 0.02) & (DAYS < 490)
+    means = np.outer(LANE_RATES, WEEKDAY_FACTORS[DAYS % 7]) * np.where(is_holiday, 0.15, 1)
+    task = create_task(tmp_path, means, is_holiday=is_holiday)
+    forecasts = means * np.where(np.roll(is_holiday, 1, axis=1), factor, 1)
+    assert judge_forecasts(task, forecasts)[0].result == expected_result
+
+
+def test_zeros_around_the_few_events_of_a_sparse_lane_pass(tmp_path):
+    means, is_holiday = MEANS.copy(), np.zeros(MEANS.shape, bool)
+    means[-1], is_holiday[-1] = 0.2, IS_HOLIDAY
+    _, metrics = judge_forecasts(create_task(tmp_path, means, is_holiday=is_holiday), means)
+    assert not [key for key in metrics if key.startswith("total_excess")]
+
+
+def test_rounding_error_passes_beside_an_exact_baseline():
+    metrics = {"validation_wape": 5e-8, "seasonal_naive_wape": 0.0}
+    assert judge_quality(TrainingConfig(quality_gate=True), 200, metrics).result == "passed"
+
+
+def test_small_error_in_a_long_off_season_passes(tmp_path):
+    means = MEANS * np.where(DAYS >= 420, 1, 0.02)
+    forecasts = means * np.where(DAYS >= 420, 1, 3)
+    forecasts[:, 420:448] = means[:, 392:420]  # Like the baseline, it misses the season's start.
+    _, metrics = judge_forecasts(create_task(tmp_path, means), forecasts)
+    assert 0 < metrics["total_excess_all"] < 0.2

@@ -27,6 +27,7 @@ TIER_PREFIXES = {"high_volume_": "high", "middle_volume_": "middle", "low_volume
 TOTAL_EXCESS_PREFIX = "total_excess_"  # Followed by "all", or such as "after_holiday".
 # In units of training.quality_margin. A part of the validation is noisier than the whole.
 TIER_MARGIN_FACTOR, TOTAL_MARGIN_FACTOR = 5, 2
+ROUNDING_TOLERANCE = 1e-5  # Of a WAPE. On a table without noise, seasonal naive is exact.
 
 
 class QualityVerdict(Struct, frozen=True):
@@ -47,7 +48,8 @@ def _compare_baselines(
     metrics: Mapping[str, float], margin: float, prefix: str
 ) -> tuple[str, bool]:
     """Return the WAPEs after prefix as a clause, and whether the model's exceeds a margin."""
-    wape, tolerance = metrics[f"{prefix}validation_wape"], metrics.get(f"{prefix}tolerance", 0)
+    wape = metrics[f"{prefix}validation_wape"]
+    tolerance = metrics.get(f"{prefix}tolerance", ROUNDING_TOLERANCE)
     clauses, is_deficient = [f"validation WAPE is {wape:.4g}"], not isfinite(wape)
     for name in (name for name in BASELINES if f"{prefix}{name}_wape" in metrics):
         value = unit = metrics[f"{prefix}{name}_wape"]

@@ -20,20 +20,20 @@ from gradcode.tasks.forecaster.features import FeatureSpec, forecast_seasonal_na
 MAX_SERIES_COUNT, MAX_WINDOW_COUNT = 64, 32
 BASELINE_SEASON_COUNT = 3  # Their median does not repeat an event.
 MAX_EVENT_FRACTION = 0.25  # Of the time steps. The holdout has enough of a commoner event.
-MIN_STEP_COUNT = 3
+MIN_STEP_COUNT = 2
+MIN_SQUARES_RATIO = 4  # Of a group's excess squared error, to that of the series' noise.
 STANDARD_ERROR_COUNT = 3
 MEDIAN_DEVIATIONS_PER_STANDARD_DEVIATION = 1.4826
 
 
-class Totals(Struct, frozen=True):
-    """Sums over the series, for each of consecutive time steps."""
+class PastForecasts(Struct, frozen=True):
+    """Each array ends with [series, time step], and is 0 where there is no target."""
 
     targets: np.ndarray
     forecasts: np.ndarray
-    baselines: np.ndarray
-    # The mean magnitude of the targets or the baseline in the step's window; 0 without a target.
-    levels: np.ndarray
-    covariates: np.ndarray  # [future column, time]: the mean over the series.
+    levels: np.ndarray  # The mean magnitude in the step's window, or in all if that is larger.
+    baselines: np.ndarray  # [season, series, time]
+    covariates: np.ndarray  # [future column, series, time]
 
 
 def _forecast_baselines(features: FeatureSpec, windows: Windows) -> Iterator[FloatArray]:
@@ -55,62 +55,79 @@ def _iterate_windows(
             yield reader.read_windows(np.full(len(selected), index), selected)
 
 
-def compute_totals(
+def forecast_past(
     features: FeatureSpec,
     reader: WindowReader,
     series: IntegerArray,
     forecast_means: Callable[[Windows], FloatArray],
-) -> Totals:
-    """Forecast series in consecutive windows up to the newest rows."""
-    horizon, column_count = features.horizon, len(features.future_covariates)
+) -> PastForecasts:
+    """Forecast series, which are sorted, in consecutive windows up to the newest rows."""
+    horizon, first_column = features.horizon, 3 + BASELINE_SEASON_COUNT
     origins = reader.dataset.manifest.end - horizon * np.arange(MAX_WINDOW_COUNT, 0, -1)
-    sums = np.zeros((len(origins), 4 + column_count + BASELINE_SEASON_COUNT, horizon))
+    shape = len(series), len(origins), first_column + len(features.future_covariates), horizon
+    values = np.zeros(shape)
     for windows in merge_windows(_iterate_windows(reader, series, origins)):
-        actual, columns = windows.targets, windows.covariates[:, :, -horizon:].swapaxes(0, 1)
-        terms = [np.ones_like(actual), actual, np.abs(actual), forecast_means(windows)]
-        terms += [*np.nan_to_num(columns), *_forecast_baselines(features, windows)]
-        values = np.where(np.isnan(actual), 0, terms).swapaxes(0, 1)
-        np.add.at(sums, np.searchsorted(origins, windows.origins), values)
-    counts, targets, magnitudes, forecasts, *rest = sums.swapaxes(0, 1)
-    baselines = np.median(rest[column_count:], axis=0)
-    levels = np.maximum(magnitudes, np.abs(baselines)).mean(axis=1, keepdims=True) * (counts > 0)
-    covariates = np.reshape(rest[:column_count], (-1, *counts.shape)) / np.maximum(counts, 1)
-    covariates = covariates.reshape(-1, counts.size)
-    return Totals(targets.ravel(), forecasts.ravel(), baselines.ravel(), levels.ravel(), covariates)
+        targets, baselines = windows.targets, list(_forecast_baselines(features, windows))
+        magnitudes = np.fmax(np.abs(targets), np.abs(np.median(baselines, axis=0)))
+        levels = np.repeat(magnitudes.mean(axis=1, keepdims=True), horizon, axis=1)
+        columns = np.nan_to_num(windows.covariates[:, :, -horizon:]).swapaxes(0, 1)
+        terms = [targets, forecast_means(windows), levels, *baselines, *columns]
+        indices = np.searchsorted(series, windows.series), np.searchsorted(origins, windows.origins)
+        values[indices] = np.where(np.isnan(targets), 0, terms).swapaxes(0, 1)
+    rows = values.transpose(2, 0, 1, 3).reshape(shape[2], len(series), -1)
+    levels, is_scored = rows[2], rows[2] > 0
+    mean_levels = levels.sum(axis=1) / np.maximum(is_scored.sum(axis=1), 1)
+    levels = np.maximum(levels, mean_levels[:, None]) * is_scored  # An off-season is not decisive.
+    return PastForecasts(rows[0], rows[1], levels, rows[3:first_column], rows[first_column:])
 
 
-def _iterate_groups(totals: Totals, names: Sequence[str]) -> Iterator[tuple[str, np.ndarray]]:
-    """Yield the name and the mask of all time steps, and of those around each rare event."""
-    yield "all", (is_scored := totals.levels > 0)
-    for name, values in zip(names, totals.covariates, strict=True):
-        is_event = ~np.isclose(values, np.median(values[is_scored])) & is_scored
-        if is_event[is_scored].mean() <= MAX_EVENT_FRACTION:
-            yield f"before_{name}", np.append(is_event[1:], False) & ~is_event
-            yield f"during_{name}", is_event
-            yield f"after_{name}", np.append(False, is_event[:-1]) & ~is_event
+def _iterate_groups(past: PastForecasts, names: Sequence[str]) -> Iterator[tuple[str, np.ndarray]]:
+    """Yield the name and the mask of all targets, and of those around each series' rare events."""
+    yield "all", (is_scored := past.levels > 0)
+    for name, values in zip(names, past.covariates, strict=True):
+        usual_values = np.ma.median(np.ma.array(values, mask=~is_scored), axis=1).filled(0)
+        is_event = ~np.isclose(values, usual_values[:, None]) & is_scored
+        is_event[is_event.sum(axis=1) > MAX_EVENT_FRACTION * is_scored.sum(axis=1)] = False
+        padded, is_ordinary = np.pad(is_event, [(0, 0), (1, 1)]), is_scored & ~is_event
+        yield f"before_{name}", padded[:, 2:] & is_ordinary
+        yield f"during_{name}", is_event
+        yield f"after_{name}", padded[:, :-2] & is_ordinary
 
 
-def score_totals(totals: Totals, column_names: Sequence[str]) -> dict[str, float]:
-    """Return the WAPEs of the totals, and the median excess of each group that loses clearly.
+def _compute_errors(past: PastForecasts, mask: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the absolute errors of the totals within mask, as [model or baseline, step], and the
+    model's excess at each of those steps, as a fraction of the level."""
+    arrays, steps = (past.targets, past.forecasts, past.levels, past.baselines), mask.any(axis=0)
+    targets, forecasts, levels, baselines = (x.sum(-2, where=mask)[..., steps] for x in arrays)
+    errors = np.abs([forecasts, np.median(baselines, axis=0)] - targets)
+    return errors, (errors[0] - errors[1]) / levels
 
-    An excess is the model's absolute error less the baseline's, as a fraction of the level.
-    """
-    is_scored = totals.levels > 0
-    errors = np.abs([totals.forecasts, totals.baselines] - totals.targets)
-    if not (volume := np.abs(totals.targets).sum()) or not np.isfinite(errors).all():
+
+def _estimate_noise_squares(past: PastForecasts, mask: np.ndarray) -> float:
+    """Return the squared error within mask that each series' error elsewhere explains."""
+    is_outside = (past.levels > 0) & ~mask
+    squares = np.square(past.forecasts - past.targets).sum(axis=1, where=is_outside)
+    return float(mask.sum(axis=1) @ (squares / np.maximum(is_outside.sum(axis=1), 1)))
+
+
+def score_totals(past: PastForecasts, column_names: Sequence[str]) -> dict[str, float]:
+    """Return the WAPEs of the totals, and the median excess of each group that loses clearly."""
+    volume = np.abs(past.targets.sum(axis=0)).sum()
+    if not volume or not np.isfinite(past.forecasts).all():
         return {}
+    errors, excesses = _compute_errors(past, past.levels > 0)
     wapes = (errors.sum(axis=1) / volume).tolist()
     metrics = dict(zip(("total_wape", "baseline_total_wape"), wapes, strict=True))
-    errors = errors[:, is_scored]
-    excesses = (errors[0] - errors[1]) / totals.levels[is_scored]
     deviation = np.median(np.abs(excesses - np.median(excesses)))
     noise = STANDARD_ERROR_COUNT * MEDIAN_DEVIATIONS_PER_STANDARD_DEVIATION * deviation
-    for name, mask in _iterate_groups(totals, column_names):
-        steps = mask[is_scored]
-        if steps.sum() >= MIN_STEP_COUNT:
-            excess = float(np.median(excesses[steps]))
-            # A right mean loses on most steps of a skewed event, but not in its squared error.
-            model_squares, baseline_squares = np.square(errors[:, steps]).sum(axis=1)
-            if excess > noise / np.sqrt(steps.sum()) and model_squares > baseline_squares:
-                metrics[TOTAL_EXCESS_PREFIX + name] = excess
+    for name, mask in _iterate_groups(past, column_names):
+        errors, excesses = _compute_errors(past, mask)
+        if len(excesses) < MIN_STEP_COUNT:
+            continue
+        # A right mean loses on most steps of a skewed or sparse series, but not in its squares.
+        model_squares, baseline_squares = np.square(errors).sum(axis=1)
+        max_squares = baseline_squares + MIN_SQUARES_RATIO * _estimate_noise_squares(past, mask)
+        excess = float(np.median(excesses))
+        if excess > noise / np.sqrt(len(excesses)) and model_squares > max_squares:
+            metrics[TOTAL_EXCESS_PREFIX + name] = excess
     return metrics

@@ -16,7 +16,7 @@ from gradcode.tasks.forecaster.means import estimate_means
 from gradcode.tasks.forecaster.outliers import MIN_BURST_LENGTH, find_extreme_runs
 from gradcode.tasks.forecaster.series_check import SeriesChecker
 from gradcode.tasks.tier_errors import TierErrors
-from gradcode.tasks.total_errors import MAX_SERIES_COUNT, compute_totals, score_totals
+from gradcode.tasks.total_errors import MAX_SERIES_COUNT, forecast_past, score_totals
 
 WINDOW_PREFIX = "window_"
 # The suffix of the terms of the model's WAPE. There is a term for each series in each window.
@@ -189,8 +189,8 @@ class ForecastValidation:
         if checks_series:
             metrics |= _count_flagged_series(self._features, reader, forecast_medians, stride)
             series = self._errors.tiers.list_busiest_series(MAX_SERIES_COUNT)
-            totals = compute_totals(self._features, reader, series, forecast_means)
-            metrics |= score_totals(totals, [x.name for x in self._features.future_covariates])
+            past = forecast_past(self._features, reader, series, forecast_means)
+            metrics |= score_totals(past, [x.name for x in self._features.future_covariates])
         return metrics | {"forecast_level_ratio": level.value / max(self._validated_level.value, 1)}
 
 
