@@ -15,3 +15,7 @@
 **Fix:** One audit's room belongs to the oldest step. An audit is released once it is both reported and attested, in either order.
 
 **Test:** `protocol/test_oldest_step_room.py`, and the adversary's seeds from 5000000.
+
+**Cost that remains:** A worker that is recruited for a further bundle can meanwhile have reported audits, which it reuses after a
+failover, and then has no room until the key. It has a task, so it becomes late and is replaced like any straggler. One random
+schedule with a failover and spent bit budgets took twice as long for that as with ample memory.
