@@ -78,6 +78,11 @@ published, has the same signs. The times are those of four versions.
 | Workers that an unverified step has outvoted are banned from the next before any order. | That step reopens nothing. Before, each such worker reopened every slice once. |
 | A parity error of a banned sender is not counted toward the bundles that the leader supplies. | Two such errors in a group made the leader compute its four bundles, at about 1 s each on real machines. Now it computes none. |
 
+One case remains slow: ten colluders in one group that forge only their messages (`benchmarks/fleet_changes.py --cases messages`). In two runs of
+96 and 192 processes, each version convicted only two or three of them, so four or five versions in a row waited about 2.3 s for the leader to supply the
+group's bundles. The likely cause is that parts without a parity error are never compared once the leader supplies their bundle. Tracing those parts, as for
+a [replanned attempt](replanning.md#liars), should convict more of them in the first version.
+
 ## Version 1 at 200M parameters wraps around
 
 The first scales come from shard 0 alone. In 2 of 3,059 segments, some shards' gradients are 40 times
