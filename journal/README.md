@@ -202,6 +202,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Changed tests and weaker promises](design/changed-tests.md)
 - [Changed tests of 0.5.0: losses, hooks and plans](design/changed-tests-0.5.0-declarations.md)
 - [Changed protocol tests of 0.5.0, and new searches](design/changed-tests-0.5.0-protocol.md)
+- [Changed tests of 0.5.0: the forecaster and the gate](design/changed-tests-0.5.0-forecaster.md)
 
 ### Measurements
 
@@ -264,6 +265,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A seasonal weekly lane was forecast as 0 for its next season (open in part)](bugs/forecaster/weekly-off-season-is-taken-for-a-stop.md)
 - [On a full disk, etcd can lack the room to restart for a minute (open)](bugs/storage/etcd-restarts-without-room-for-its-log.md)
 - [The horizon's last time step ignores the covariate of the next one (open)](bugs/forecaster/last-step-ignores-next-covariate.md)
+- [Covariate effects that the fit misses or distorts (open)](bugs/forecaster/effect-limits.md)
 - [An hourly lane lost its weekly peak day for four weeks after its volume tripled (open in part)](bugs/forecaster/rise-hides-weekly-peak.md)
 
 ### Fixed or refuted
