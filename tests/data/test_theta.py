@@ -35,3 +35,11 @@ def test_only_short_seasons_get_the_pooled_baseline(tmp_path, step, is_pooled):
     assert task.features.blends_theta != is_pooled
     [(_, windows, forecasts), *_] = task.iterate_validation_forecasts(0 * task.create_weights())
     np.testing.assert_allclose(forecasts[:, :, 1], windows.targets, rtol=0.1)
+
+
+def test_blend_needs_three_seasons_of_a_known_length(tmp_path):
+    history, quantiles = np.float32([[np.nan] + [500] * 11]), np.float32([[[90, 100, 110]]])
+    blend_theta(history, 4, quantiles, 1)
+    assert quantiles.tolist() == [[[90, 100, 110]]]
+    table = write_csv(tmp_path / "table.csv", [("a", step, 1 + step % 9) for step in range(80)])
+    assert not open_task(create_spec(tmp_path, table, time_format="integer")).features.blends_theta

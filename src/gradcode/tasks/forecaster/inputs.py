@@ -291,7 +291,8 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     # Theta knows neither covariates nor a cycle that is longer than the season.
     if rules.pools_series and size.is_small and not features.future_covariates:
         has_cycle = features.frequency.week_length > 1 or features.has_short_period
-        features = replace(features, blends_theta=not has_cycle)
+        has_season = features.frequency.unit != "integer" or bool(config.data.season_length)
+        features = replace(features, blends_theta=has_season and not has_cycle)
     if rules.hides_sparse_covariates:
         features = replace(features, hides_sparse_covariates=may_lack_covariates(dataset))
     features = replace(features, loss_weights=fit_loss_weights(config.data, dataset, features))

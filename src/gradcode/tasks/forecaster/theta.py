@@ -10,6 +10,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from gradcode.schema.task import FloatArray
 
 THETA_CONTEXT_COUNT = 3  # The length of the history that it reads.
+MIN_SEASON_COUNT = 3  # The moving average takes one, and the noise of a factor needs two.
 THETA_WEIGHT = 0.5
 TREND_FRACTION = 0.85
 SMOOTHING_FACTORS = np.array([[0.2], [0.4], [0.7], [1.0]])
@@ -64,8 +65,10 @@ def blend_theta(history: FloatArray, period: int, quantiles: FloatArray, median_
     """Shift quantiles, [sample, horizon, level], in place. Theta is clipped to their range.
 
     A history with a zero keeps its forecast, because Theta estimates a mean and not a median.
+    So does one that is too short for seasonal factors.
     """
-    if len(rows := np.flatnonzero(np.fmin.reduce(history, axis=1) > 0)):
+    has_seasons = (history > 0).sum(axis=1) >= MIN_SEASON_COUNT * period
+    if len(rows := np.flatnonzero(has_seasons & (np.fmin.reduce(history, axis=1) > 0))):
         forecasts = forecast_theta(history[rows], period, quantiles.shape[1])
         forecasts = forecasts.clip(quantiles[rows, :, 0], quantiles[rows, :, -1])
         quantiles[rows] += THETA_WEIGHT * (forecasts - quantiles[rows, :, median_index])[:, :, None]
