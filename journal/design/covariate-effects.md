@@ -141,3 +141,5 @@ On the withheld horizon of the four real tables with covariates, three have 0.97
 A large table's sample has a few windows of each series at most. Its series get one number for each term
 instead: the slope of their seasonal differences on those that the term predicts. That has a closed form, so
 all series can be read, which happens only if one of 16 sampled panels has a series that differs.
+
+Release 0.5.0 replaced this fit by [a quasi-likelihood regression](likelihood-model.md).

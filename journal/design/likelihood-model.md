@@ -19,7 +19,7 @@ the effects is unchanged, and a resumed job reads them from its manifest, so the
 | The largest of three variances | A sandwich estimate by date is near 0 for a flag with one or two dates, so a random effect of the date stands beside it. Blocks cover slow covariates. |
 | The busiest series are half of the sample | Five lanes of 100,000 can hold most of the information. |
 | No logarithm or exponential | A Newton step multiplies a factor by `step + sqrt(1 + step²)`. The test statistic uses the mean of both variances in place of the deviance. |
-| A series' own values use the same code | They replace a second estimator for large tables, and the rule that dropped a small factor after one shipment on a holiday. |
+| A series' own values use the same code | They replace a second estimator for large tables. |
 
 ## What failed
 
@@ -27,7 +27,8 @@ the effects is unchanged, and a resumed job reads them from its manifest, so the
   most influential blocks from the statistic cured it, but also removed the temperature from Victoria's electricity demand, whose evidence lies in one
   summer (1.5 times the error). A third of the threshold must now come from other blocks, measured by the fall of their residuals.
 - **Choosing the form by raw residuals** favored factors, whose large values have a high leverage. Leave-one-out residuals gave offsets to sparse counts.
-  Residuals divided by the root of one minus the leverage are unbiased for both.
+  Residuals divided by the root of one minus the leverage are unbiased for both. They are compared block by block, since one day in a wrong unit
+  decided a series' sum.
 - **Fitting a past column with its stale values** shrank the effect of a price that lasts 30 days: 71 for a true 91.
 - **Without a least change**, a table without noise got an interaction that lowered a factor of 0.001 to 0.000002.
 - The first version took 31 s for a price with 8 knots. It takes 5 s with half the sample, a score test before each fit, and fine knots for a lag only after coarse ones.

@@ -41,3 +41,25 @@ Each row adds to the one above. The cells are the error of `mean` in the four vo
 | No input for the absolute level; saturated inputs; no embedding | No consistent change. |
 
 My wrong guess was that the busy lanes needed more weight in training. They needed a unit in which the network's errors are small.
+
+## What an independent test found
+
+| Input | Result | Cause, and the change |
+| --- | --- | --- |
+| A new lane that has shipped only on a Sunday, in a table without Sundays | 32 million for 800 | The level was divided by a profile near 0. Such a context now has a flat profile. |
+| One return of -1 | Sunday's total 156% too high | One negative value made a context signed. It now takes a tenth of the magnitudes. |
+| Two days of an unmarked outage | Busy lanes 25% too low; now 6% | The outliers raised the gain and their own limit. Both now come from clipped residuals. |
+| A December of three times the volume | 36% too high from mid-November | Interpolation spread it. A sharp cycle is left to the network. |
+| All sparse lanes halved ten weeks ago | `mean` 50% too high | One lane cannot show it. The job compares the table's newest contexts with the earlier ones. |
+| Three lanes outside the sample stay open on holidays | Forecast as 0 | I had removed the context's refutation of a small factor. It is back, with a test of significance. |
+
+Quarterly contexts have four seasons too, and first got this baseline. It has no trend, and cost them up to 22%.
+
+## Open
+
+Daily ridership from 11 January has 2.6 times the error of 0.4.1: three of the context's eight Thursdays and Fridays are unmarked days off, and the old
+baseline of small tables was clipped to the last week. Four Huber iterations changed nothing. Weighting each week by its residuals restored the profile, but the
+level stayed 9% low, because those days also raise the noise and so lower the gain. Both changes together are the next thing to try.
+
+`load_batch` took 1.4, 3.8 and 6.9 ms of CPU time for 32, 128 and 512 windows, against 1.2, 2.4 and 3.5 ms in 0.4.1, in one run each on a loaded machine.
+A job ranks the series once for each of its two fits: on 40,000 series its inputs took 15 s of CPU time, against 8 s.

@@ -26,3 +26,20 @@ tables leave no room for 10%.
 Weighting each window by its volume matches the WAPE better than equal weights do, and was expected to help. It lowered the
 error on 8 of the 17 sets, with a geometric mean of 1.011 times the unweighted error, and raised it on all freight
 tables. It stays off by default. Nothing else was tried, and the model's settings were not tuned for each data set.
+
+## A blend with the Theta method
+
+The variants were scored on the network's stored forecasts for the two horizons before the last, of the 15 sets that are not daily. The cells are
+the geometric mean and the largest of the ratios to the network's error.
+
+| Variant | Mean | Largest |
+| --- | --- | --- |
+| Theta alone, on three contexts | 1.002 | 1.73 |
+| Halfway to it, on one, two, three or five contexts | 1.057, 0.968, 0.965, 0.980 | 2.62, 1.23, 1.24, 1.53 |
+| On three contexts, clipped to the interval; to half of it | 0.964; 0.970 | 1.24; 1.23 |
+| With none of the trend in place of half; with all of it | 1.008; 0.949 | 1.85; 1.19 |
+| The trend's share chosen on each table's history | 0.952 | 1.14 |
+| With 0.85 of the trend | 0.950 | 1.17 |
+| **The same, only for series with three seasons** | **0.957** | **1.17** |
+
+The last condition costs a little here. Without it, Theta had no seasonal factors for a series of two years, and tripled the error of such monthly lanes.
