@@ -63,3 +63,6 @@ level stayed 9% low, because those days also raise the noise and so lower the ga
 
 `load_batch` took 1.4, 3.8 and 6.9 ms of CPU time for 32, 128 and 512 windows, against 1.2, 2.4 and 3.5 ms in 0.4.1, in one run each on a loaded machine.
 A job ranks the series once for each of its two fits: on 40,000 series its inputs took 15 s of CPU time, against 8 s.
+
+The fixes above raised the error on the last horizon of daily ridership from 0.0439 to 0.0518 (0.4.1: 0.0473); I did not isolate which one.
+Training-time augmentation in place of the rules for levels and outliers was not measured again, so those rules stay.

@@ -43,3 +43,8 @@ the geometric mean and the largest of the ratios to the network's error.
 | **The same, only for series with three seasons** | **0.957** | **1.17** |
 
 The last condition costs a little here. Without it, Theta had no seasonal factors for a series of two years, and tripled the error of such monthly lanes.
+
+On the last horizons, the blend and the pooled baseline together had 0.944 times the error of 0.4.1, which is 0.93 of LightGBM's. The blend is **not in the product**;
+[forecast-patches/theta.diff](forecast-patches/theta.diff) has it. It improved an overfitted weekly model's holdout to 1.05 times seasonal naive's error, so the gate passed it, although its next
+horizon had 1.54 times. It also needed a condition for integer times without a declared season, whose error it had doubled, and it raised the error of a series that decays by 5% a month from 0.114
+to 0.157. A gate that also judged the network alone would remove the first objection.

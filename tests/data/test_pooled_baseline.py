@@ -4,9 +4,12 @@ import numpy as np
 import pytest
 from data.data_fixtures import create_spec, export_model, open_task
 from data.test_effect_regression import DAYS, WEEKDAY_FACTORS, write_lanes
+from msgspec.structs import replace
 
 from gradcode.calendars.frequency import NAMED_FREQUENCIES
 from gradcode.dataset.windows import Windows
+from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.tasks.forecaster.means import estimate_means
 from gradcode.tasks.forecaster.pooled_baseline import PooledBaseline, fit_contexts
 
 PROFILE = WEEKDAY_FACTORS / WEEKDAY_FACTORS.mean()
@@ -98,3 +101,15 @@ def test_mean_reads_earlier_contexts_only_if_the_table_has_kept_its_level(tmp_pa
     targets = np.random.default_rng(0).poisson(np.where(DAYS < 660, 0.5, 0.5 * factor), (200, 730))
     features = open_task(create_spec(tmp_path, write_lanes(tmp_path, targets))).features
     assert features.pooled_baseline.has_steady_levels == (factor == 1)
+
+
+def test_mean_ignores_earlier_contexts_that_contradict_the_newest():
+    baseline = PooledBaseline((1.0,) * 7, 0.001, 1e-6)
+    features = FeatureSpec(NAMED_FREQUENCIES["day"], 7, 56, 14, (), (), pooled_baseline=baseline)
+    history = np.float32([np.arange(168) % 5 == 0] * 2)
+    history[:, 40] = 4, 1000
+    indices, targets = np.zeros(2, np.int64), np.zeros((2, 14), np.float32)
+    earlier = Windows(indices, indices, history, targets, targets[:, :0], [], [], indices < 0)
+    windows, quantiles = replace(earlier, history=history[:, -56:]), np.zeros((2, 14, 3), "f4")
+    means = estimate_means(features, windows, quantiles, (0.1, 0.5, 0.9), earlier)
+    assert means.mean(axis=1) == pytest.approx([0.22, 11 / 56], rel=0.05)

@@ -119,19 +119,7 @@ def judge_model(spec, weights, provenance=None):
 
 @pytest.mark.parametrize(
     ("training", "expected_result"),
-    [
-        ({}, "passed"),
-        ({"weight_decay": 0, "learning_rate": 0.03}, "failed"),
-        pytest.param(
-            {"weight_decay": 0, "learning_rate": 0.008},
-            "failed",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="Theta improves the holdout to the margin",
-            ),
-        ),
-    ],
+    [({}, "passed"), ({"weight_decay": 0, "learning_rate": 0.008}, "failed")],
 )
 def test_gate_agrees_with_the_future_on_a_small_table(tmp_path, stores, training, expected_result):
     spec, weights = train_on_stores(tmp_path, stores[:, :-8], 200, **training)

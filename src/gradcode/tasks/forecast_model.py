@@ -21,7 +21,6 @@ from gradcode.tasks.forecaster.features import (
 )
 from gradcode.tasks.forecaster.idle_phases import find_idle_hours, find_idle_steps
 from gradcode.tasks.forecaster.network import Architecture, Network
-from gradcode.tasks.forecaster.theta import blend_theta
 
 DESCRIPTION_FILE = "model.json"
 TORCH_DESCRIPTION_FILE = "torch_model.json"  # Replaces DESCRIPTION_FILE in a PyTorch export.
@@ -52,7 +51,7 @@ class ForecastModel(Struct, frozen=True):
 def choose_export_version(features: FeatureSpec, seasonal_naive_weight: float) -> int:
     """Return the lowest format_version whose readers forecast correctly."""
     effects = features.covariate_effects
-    if features.pooled_baseline or features.blends_theta or (effects and effects.tests_refutations):
+    if features.pooled_baseline or (effects and effects.tests_refutations):
         return NEWEST_VERSION
     if features.selects_lasting_levels:
         return LASTING_LEVELS_VERSION
@@ -89,14 +88,10 @@ def forecast_windows(
         forecasts = network.predict_windows(windows)
     else:
         forecasts = network.predict_quantiles(weights, build_batch(features, windows))
-    median_index, lookback = network.architecture.quantiles.index(0.5), windows.lookback
-    if features.blends_theta and lookback is not None:
-        history = features.select_level(features.replace_outliers(lookback))
-        blend_theta(history, features.season_length, forecasts, median_index)
-    medians = forecasts[:, :, median_index]
+    medians = forecasts[:, :, network.architecture.quantiles.index(0.5)]
     if features.zeroes_idle_phases:
         forecasts[find_idle_steps(windows.history, medians, features.season_length)] = 0
-        if features.lookback_length and lookback is not None:
+        if (lookback := windows.lookback) is not None:
             forecasts[find_idle_hours(windows.history, lookback, medians, features.frequency)] = 0
     if seasonal_naive_weight:
         naive = forecast_seasonal_naive(windows.history, features.season_length, features.horizon)

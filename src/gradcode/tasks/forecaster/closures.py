@@ -28,7 +28,6 @@ from gradcode.tasks.forecaster.levels import (
     measure_monthly_peaks,
 )
 from gradcode.tasks.forecaster.outliers import MIN_BURST_LENGTH, replace_rare_values
-from gradcode.tasks.forecaster.theta import THETA_CONTEXT_COUNT
 
 LOOKBACK_CONTEXT_COUNT = 8  # Over a year of daily data.
 ACTIVE_FACTOR_QUANTILE = 0.1  # A smaller share of the nonzero targets may lie in closures.
@@ -185,12 +184,6 @@ def add_earlier_evidence(
         history = rescale_earlier_levels(windows.history, lookback, features.frequency)
         windows = replace(windows, history=history, lookback=earlier.history)
         windows = _replace_single_bursts(features, windows, lookback)
-    if features.blends_theta:  # The context may have an estimate for an incomplete period.
-        length = features.context_length
-        earlier = read_earlier_windows(np.arange(len(windows.series)), THETA_CONTEXT_COUNT * length)
-        windows = replace(
-            windows, lookback=np.hstack([earlier.history[:, :-length], windows.history])
-        )
     if features.selects_lasting_levels and is_daily(features.frequency):
         windows = _mask_single_peaks(features, effects, windows, read_earlier_windows)
     if effects is None:

@@ -77,7 +77,6 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     mean_effects: CovariateEffects | None = None  # Of a PyTorch model: only for estimate_means.
     # From revision 7, if the context has enough seasons. It replaces the mean of the last seasons.
     pooled_baseline: PooledBaseline | None = None
-    blends_theta: bool = False  # In forecasts, from revision 7; see blend_theta.
 
     @property
     def past_indices(self) -> tuple[int, ...]:
@@ -161,7 +160,6 @@ def restore_input_filters(spec: FeatureSpec, trained: FeatureSpec) -> FeatureSpe
         masks_earlier_levels=trained.masks_earlier_levels,
         selects_lasting_levels=trained.selects_lasting_levels,
         zeroes_idle_phases=trained.zeroes_idle_phases,
-        blends_theta=trained.blends_theta,
         min_outlier_ratio=trained.min_outlier_ratio,
         hides_sparse_covariates=trained.hides_sparse_covariates,
     )

@@ -185,7 +185,6 @@ def _adapt_model(
         masks_earlier_levels=features.masks_earlier_levels,
         selects_lasting_levels=features.selects_lasting_levels,
         zeroes_idle_phases=features.zeroes_idle_phases,
-        blends_theta=features.blends_theta and trained.pooled_baseline is None,
         min_outlier_ratio=features.min_outlier_ratio,
         hides_sparse_covariates=features.hides_sparse_covariates,
         covariate_join=features.covariate_join,
@@ -288,11 +287,6 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     if rules.filters_outliers:
         ratio = 1.0 if size.is_small else fit_outlier_ratio(dataset, features.context_length)
         features = replace(features, min_outlier_ratio=ratio)
-    # Theta knows neither covariates nor a cycle that is longer than the season.
-    if rules.pools_series and size.is_small and not features.future_covariates:
-        has_cycle = features.frequency.week_length > 1 or features.has_short_period
-        has_season = features.frequency.unit != "integer" or bool(config.data.season_length)
-        features = replace(features, blends_theta=has_season and not has_cycle)
     if rules.hides_sparse_covariates:
         features = replace(features, hides_sparse_covariates=may_lack_covariates(dataset))
     features = replace(features, loss_weights=fit_loss_weights(config.data, dataset, features))

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
+from gradcode.tasks.forecaster.levels import compute_medians
 from gradcode.tasks.forecaster.pooled_baseline import PooledBaseline, fit_contexts
 
 MAX_INTEGRAL_FACTOR = 3.0  # The rest of a total follows the context's seasonal profile.
@@ -24,6 +25,7 @@ MIN_SPARSE_FRACTION = 0.1  # Of zeros outside a schedule. With fewer, the quanti
 POOLED_ZERO_FRACTION = 0.25  # With this many, the mean is that of the pooled baseline alone.
 LEVEL_CONTEXT_COUNT = 3  # One context has too few shipments for the level of a sparse series.
 NETWORK_NOISE = 0.2  # Of the integral of a forecast, in distances between its outer quantiles.
+MAX_CHI_SQUARED = 9  # Of the difference between the levels of one context and of all of them.
 MAX_STOP_CHANCE = 1e-3  # Of the last run of zeros, given the earlier values of its phases.
 
 
@@ -106,7 +108,16 @@ def _forecast_context_means(
         if earlier is not None:  # It gives the level. The profile stays, as a schedule can change.
             long_means = forecast_pooled_means(features, baseline, earlier)
             totals, long_totals = (part.sum(axis=1, keepdims=True) for part in (means, long_means))
-            means = np.where(totals > 0, means * _divide_or_zero(long_totals, totals), long_means)
+            long_means = np.where(
+                totals > 0, means * _divide_or_zero(long_totals, totals), long_means
+            )
+            # A Poisson test, in units of the usual shipment, of whether the context agrees.
+            sizes = compute_medians(earlier.history, earlier.history > 0).astype(np.float64)
+            variances = (
+                sizes * np.maximum(totals, long_totals) * features.horizon / history.shape[1]
+            )
+            agrees = np.square(long_totals - totals, dtype=np.float64) < MAX_CHI_SQUARED * variances
+            means = np.where(agrees, long_means, means)
     if effects is not None and values is not None:
         # An offset does not apply to a series that has stopped.
         is_active = ((windows.history != 0) & ~np.isnan(history)).any(axis=1, keepdims=True)
@@ -142,9 +153,7 @@ def estimate_means(
     """
     weights = compute_integral_weights(tuple(levels))
     seasons = _split_seasons(windows.history, features.period)
-    lookback = (
-        windows.history if windows.lookback is None or features.blends_theta else windows.lookback
-    )
+    lookback = windows.history if windows.lookback is None else windows.lookback
     zero_fractions = _compute_zero_fractions(_split_seasons(lookback, features.period))
     # The volume of a sparse series lies above its quantiles, which are 0 up to their noise.
     is_sparse = (zero_fractions > 0.5) & (np.nansum(windows.history, axis=1, keepdims=True) > 0)
