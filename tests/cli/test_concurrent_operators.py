@@ -18,7 +18,7 @@ from gradcode import Client
 from gradcode.client import ClusterUnavailable
 from gradcode.client.remote import RemoteCluster
 from gradcode.client.results import collect_results
-from gradcode.client.submission import prepare_remote_job
+from gradcode.client.submission import prepare_remote_job, prepare_resumed_spec
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
@@ -339,6 +339,18 @@ def test_job_before_a_deleted_one_is_the_default(client, prepare_job, call_main)
         client.submit(deleted)  # A resume that was prepared before the deletion.
     call_main("submit", f"--cluster={client.directory}", "--resume", "--steps=3", "--wait")
     assert client.get_ledger(earlier_id).saved_version == 3
+
+
+def test_resume_of_a_job_that_is_deleted_meanwhile_names_the_deletion(
+    client, prepare_job, tmp_path, monkeypatch
+):
+    spec = client.submit(prepare_job(ENDLESS)).spec
+    client.stop()
+    client.delete_job(spec.job_id)
+    monkeypatch.setattr(client, "read_blob", Mock(side_effect=KeyError))  # They have been pruned.
+    stored = replace(spec, inputs=replace(spec.inputs, location=str(tmp_path / "removed")))
+    with pytest.raises(InputError, match="has been deleted"):
+        prepare_resumed_spec(client, stored, spec.config, tmp_path)
 
 
 def test_record_that_exceeds_a_log_entry_is_refused(client, prepare_job):

@@ -14,7 +14,7 @@ from gradcode.client.provenance import Provenance, read_provenance
 from gradcode.common.deadline import compute_stop_time, parse_future_time
 from gradcode.common.hash_seed import call_with_fixed_hash_seed
 from gradcode.dataset.manifest import POINTER_KEYS
-from gradcode.errors import InputError
+from gradcode.errors import InputError, StoreUnavailable
 from gradcode.job_file import (
     COVARIATE_PATHS_KEY,
     PATH_KEYS,
@@ -143,7 +143,11 @@ def prepare_resumed_spec(
     """Raise InputError if the inputs of config differ from those of stored. Nothing is uploaded."""
     job_inputs = replace(stored.inputs, dataset_location=None)  # The dataset may have moved.
     read_blob = client.open_input_reader(replace(stored, inputs=job_inputs))
-    inputs = prepare_resumed_inputs(stored, config, work_directory, read_blob)
+    try:
+        inputs = prepare_resumed_inputs(stored, config, work_directory, read_blob)
+    except StoreUnavailable:
+        client.get_ledger(stored.job_id)  # Raises InputError if the job has been deleted meanwhile.
+        raise
     return replace(stored, config=config, inputs=inputs)
 
 
