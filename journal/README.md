@@ -207,6 +207,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 ### Measurements
 
 - [Records of clients' calls](design/promise-record-0.4.1.md)
+- [Records of clients' calls for 0.5.0, forced faults and changed tests](design/promise-record-0.5.0.md)
 - [Suspicions about 0.4.0](design/suspicions-of-0.4.0.md)
 - [What the fixes of 0.4.1 cost a step](design/cost-of-0.4.1.md)
 - [Speed work that did not land](design/unlanded-speed-work.md)
@@ -570,6 +571,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [One `submission_id` started a direct and a queued job](bugs/jobs/direct-and-queued-submission-share-an-id.md)
 - [`train` waited for its cluster past the deadline](bugs/jobs/train-waits-past-the-deadline.md)
 - [A new leader whose clock was 7 hours fast ended the job at once](bugs/jobs/fast-leader-clock-ends-job.md)
+- [A resume of a job that was deleted meanwhile named a missing temporary file](bugs/jobs/resume-of-a-deleted-job-names-a-missing-file.md)
 - [With a remote store, the export came after the deadline](bugs/jobs/export-misses-deadline.md)
 
 #### Monitoring
