@@ -66,3 +66,10 @@ A job ranks the series once for each of its two fits: on 40,000 series its input
 
 The fixes above raised the error on the last horizon of daily ridership from 0.0439 to 0.0518 (0.4.1: 0.0473); I did not isolate which one.
 Training-time augmentation in place of the rules for levels and outliers was not measured again, so those rules stay.
+
+With 100,000 lanes, the 500 busiest are 0.5% of the windows, and their intervals covered 31 to 34%. The baseline keeps their means right, but only training sets the width. Fixed normal
+quantiles in the baseline, or sampling by volume, would be the next step. So my conclusion above about sampling holds only up to 5,000 lanes.
+
+On the known-mean seeds 3000 to 3071, the step error fell from 0.164 to 0.155, and the gross errors of `forecast` rose from 0.21% to 0.26%; those of `mean` stayed at 0.23%. Most of the rise is in
+large monthly tables, which have the new effects only. The new settled ones are daily lanes that ship on just over half of their days, whose center is near 0. That run still had the Theta blend, which
+applies only to its small tables without covariates.
