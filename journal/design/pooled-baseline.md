@@ -73,3 +73,10 @@ quantiles in the baseline, or sampling by volume, would be the next step. So my 
 On the known-mean seeds 3000 to 3071, the step error fell from 0.164 to 0.155, and the gross errors of `forecast` rose from 0.21% to 0.26%; those of `mean` stayed at 0.23%. Most of the rise is in
 large monthly tables, which have the new effects only. The new settled ones are daily lanes that ship on just over half of their days, whose center is near 0. That run still had the Theta blend, which
 applies only to its small tables without covariates.
+
+## A series' first week
+
+Without a repeated weekday, the noise was the distance from the table's profile, so no series could refute that profile. In a table
+without weekends, a lane with 239 on each of its first six days was forecast at about 500 on weekdays and 5 on Saturday. The noise is now at most the
+variance around a flat profile, which lowered the error of five such lanes from 0.34 to 0.08. Release 0.4.1 has 0.03. The weekday that the
+lane has not had yet still follows the table (419), which is an expected failure in `tests/data/test_pooled_baseline.py`.

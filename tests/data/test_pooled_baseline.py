@@ -81,6 +81,25 @@ def test_series_with_only_a_quiet_weekday_is_not_scaled_up():
 
 
 @pytest.mark.parametrize(
+    "steps",
+    [
+        slice(1, 7),
+        pytest.param(
+            slice(0, 1),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="It gets the table's profile."
+            ),
+        ),
+    ],
+    ids=["observed_weekdays", "unobserved_weekday"],
+)
+def test_first_six_days_of_a_busy_series_refute_the_profile_of_the_table(steps):
+    counts = np.random.default_rng(0).poisson(800, (20, 56))
+    means = fit_histories(np.where(np.arange(56) >= 50, counts, np.nan)).means[:, -7:]
+    np.testing.assert_allclose(means.mean(axis=0)[steps], 800, rtol=0.1)
+
+
+@pytest.mark.parametrize(
     ("steps", "value"), [([30], -1), ([49, 50], 0)], ids=["return", "unmarked_outage"]
 )
 def test_a_few_unusual_values_keep_the_level_and_the_profile(steps, value):

@@ -107,7 +107,11 @@ class _Contexts:
         differences *= counts > 0
         between = _sum_rows(np.square(differences) * counts / shapes)
         between /= np.maximum(_sum_rows(np.sign(counts)) - 1, 1)
-        noise = np.where(repeats > 0, within, between)
+        # Without a repeated phase, a flat profile may explain the targets better than the table's.
+        total_counts = np.maximum(_sum_rows(counts), 1)
+        deviations = (self._values - _sum_rows(self._sums) / total_counts) * self._flags
+        flat = _sum_steps(np.square(deviations)) / np.maximum(total_counts - 1, 1)
+        noise = np.where(repeats > 0, within, np.minimum(between, flat))
         signals = np.float32(self._baseline.profile_variance) * np.square(pooled_means) * counts
         shares = signals / (signals + noise * shapes + TINY)
         shares = np.maximum(shares, 1 - PROFILE_EVIDENCE * noise / (between + TINY))
