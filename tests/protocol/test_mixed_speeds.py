@@ -25,7 +25,7 @@ from simulation.fleet import FleetModel, FleetSimulation
 from gradcode.protocol.leader import scheduler
 from gradcode.protocol.leader.fleet import Member
 from gradcode.protocol.leader.queues import Entry, Queue
-from gradcode.protocol.messages import Assign, Attestation, Progress, Task
+from gradcode.protocol.messages import Assign, Attestation, Part, Progress, Task
 from gradcode.schema.config import CompressionConfig
 
 WARMUP_COUNT, TIMED_COUNT = 6, 8
@@ -117,6 +117,49 @@ def test_no_replacement_goes_to_a_late_worker():
     assert straggler.name not in names
 
 
+def test_a_worker_cancels_an_audit_that_it_started_before_the_order_for_an_older_one():
+    simulation = start_fleet((1,))
+    step = run_until_planned(simulation, WARMUP_COUNT + 3)
+    core = simulation.clients["worker-0"].core
+    simulation.run_until(lambda: step.attempt.plan.context.parent_id in core.store.weights)
+    older_id, newer_id = live_steps = tuple(core.steps)
+    older, newer = (
+        Task(step_id, min(set(range(12)) - core.steps[step_id].results.keys() - {11}), True)
+        for step_id in (older_id, newer_id)
+    )
+    core.handle_message(Assign((newer,), live_steps))
+    simulation.clients["worker-0"].handle_message = lambda *_: None
+    results = core.steps[newer_id].results
+    simulation.run_until(
+        lambda: core._computation.results is results and core._computation.shard == newer.shard
+    )
+    core.handle_message(Assign((newer, older), live_steps))
+    assert not core._computation.cancellation.is_set()
+    core.handle_message(Assign((older, newer), live_steps))
+    assert core._computation.cancellation.is_set()
+
+
+def test_an_idle_worker_takes_over_an_audit_that_would_outlast_the_sum():
+    simulation = Simulation(replace(SCHEDULE, jitter=0.0))
+    draw_latency = simulation.draw_latency
+    simulation.draw_latency = lambda *frame: draw_latency(*frame) + 2.5 * isinstance(frame[2], Part)
+    tasks = run_until_planned(simulation, WARMUP_COUNT + 3).attempt.tasks
+    simulation.run_for_seconds(0.5)  # They have started their bundles.
+    for name in SCHEDULE.worker_names[:4]:
+        simulation.clients[name].compute_factor = 3
+    simulation.run_until(lambda: tasks.withdrawn or tasks.is_sum_fixed)
+    assert (tasks.is_sum_fixed, tasks.late_names) == (False, set())
+
+
+@pytest.mark.parametrize(("elapsed", "expected"), [(0.5, 2.0), (1.5, 1.3), (3.0, 3.4)])
+def test_a_bundle_is_expected_to_take_longer_than_an_audit(elapsed, expected):
+    """The audit behind it moves only once the bundle is clearly late."""
+    member = Member(create_identity("worker-0"), None)
+    entries = [Entry(1, None, Task(b"step", shard, shard > 0)) for shard in range(2)]
+    queue = Queue(member, member.name, task_seconds=1.0, bundle_factor=1.5, entries=entries)
+    assert queue.estimate_finish(2, elapsed) == pytest.approx(expected)
+
+
 def test_a_new_bundle_is_queued_behind_the_running_audit():
     """Otherwise the leader would time the wrong task, and could move the running one."""
     simulation = start_fleet((1, 1.3, 1.7))
@@ -180,6 +223,12 @@ def test_a_report_of_a_hidden_task_leaves_the_running_one_timed():
     queue = Queue(member, member.name, entries=list(entries), hidden_count=1)
     queue.remove_entry(entries[1])
     assert (queue.is_busy, queue.hidden_count) == (True, 0)
+
+
+def test_a_fast_minority_does_not_set_the_median_task_time():
+    """It computes most of the tasks."""
+    simulation = start_fleet((0.02,) + (1,) * 5)
+    assert simulation.leader.core.fleet.timings.task_seconds > 0.5
 
 
 def test_fast_minority_does_not_make_the_leader_recompute_every_shard():

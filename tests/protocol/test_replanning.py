@@ -145,8 +145,8 @@ def test_liar_that_leaves_before_a_replan_is_traced_and_excluded(relay_count):
     coding = structs.replace(FLEET.coding, spare_senders=0)
     lie = Lie(workers=("worker-0",), step=2, target="message")
     schedule = replace(FLEET, coding=coding, group_count=12, relay_count=relay_count, step_count=3)
-    simulation = Simulation(replace(schedule, behaviors=(lie,), liar_compute_factor=0.5))
-    run_until_phase(simulation, "key")
+    simulation = Simulation(replace(schedule, behaviors=(lie,), liar_compute_factor=0.01))
+    assert run_until_phase(simulation, "key").senders.ordered_bytes["worker-0"]
     assert not get_excluded_names(simulation)
     remove_workers(simulation, ["worker-0", *schedule.worker_names[1::3]])
     finish_simulation(simulation)

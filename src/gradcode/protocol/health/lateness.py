@@ -17,6 +17,7 @@ MIN_SLACK_SECONDS, SLACK_FRACTION = 0.02, 0.08
 MIN_STALL_SECONDS, STALL_STEP_COUNT = 1.0, 3
 MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.025
 INITIAL_STEP_SECONDS, STEP_SECONDS_PER_PROBE = 1.0, 6
+MAX_BUNDLE_FACTOR = 2
 SPEED_SAMPLE_COUNT, MIN_TASK_SECONDS, MAX_TASK_SECONDS = 5, 1e-4, 86_400.0
 
 
@@ -84,12 +85,18 @@ class Timings:
         self.upload = RollingMedian(15, 0.0)  # From a lane's last order to half of its terms.
         # The time of a task of a checked version (JobSpec.is_checked_version), over the median.
         self.checked_task_factor = RollingMedian(512, CHECKED_SHARD_FACTOR)
+        # A worker's time for a shard of its bundle, which it also sends, over that of its audit.
+        self.bundle_ratio = RollingMedian(512, 1.0)
         self.is_checking = False  # Such a version is unverified, and so delays every worker.
 
     @property
     def task_factor(self) -> float:
         factor = self.checked_task_factor.seconds if self.is_checking else 1
         return min(max(factor, 1), 2 * CHECKED_SHARD_FACTOR)
+
+    @property
+    def bundle_factor(self) -> float:
+        return min(max(self.bundle_ratio.seconds, 1), MAX_BUNDLE_FACTOR)
 
     @property
     def step_seconds(self) -> float:

@@ -463,10 +463,7 @@ class WorkerCore:
     def _schedule_computation(self) -> None:
         tasks = [entry for entry in self._list_tasks() if entry[0].parent_id in self.store.weights]
         if (running := self._computation) is not None:
-            if not any(
-                step.results is running.results and task.shard == running.shard
-                for step, task in tasks
-            ) and not self._awaits_assignment(running):
+            if self._should_cancel(running, tasks):
                 running.cancellation.set()
             return
         if not (tasks and self._make_room()):
@@ -497,6 +494,17 @@ class WorkerCore:
             self._advance()
 
         self.environment.submit("gradient", compute, finish)
+
+    def _should_cancel(self, running: Computation, tasks: list[tuple[WorkerStep, Task]]) -> bool:
+        """Return whether running has been withdrawn, or must yield to an audit of an older step.
+
+        The leader keeps a task first once it knows of its start, so one that yields is recent.
+        """
+        for step, task in tasks:
+            if step.results is running.results and task.shard == running.shard:
+                first_step, first_task = tasks[0]
+                return task.is_audit and first_task.is_audit and first_step.version < step.version
+        return not self._awaits_assignment(running)
 
     def _awaits_assignment(self, running: Computation) -> bool:
         """Return whether a new attempt has replaced the step of running, and has no tasks yet."""
