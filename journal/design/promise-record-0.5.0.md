@@ -10,14 +10,17 @@ A reviewer who wrote none of the changes ran real processes in network namespace
 | `streams` | f3073768 | 599883 | 4,405 | 15 | 107 | 11 | 23.0 s |
 | `large` | c09fa33b | 700101 | 3,739 | 6 | 54 | 1 | 6.5 s |
 | `colluders` | 10946401 | 700102 | 3,451 | 9 | 85 | 30 | 10.9 s |
+| `queue` | 2f712351 | 700103 | 2,117 | 12 | 310 | 1 | 6.1 s |
 
-**Held,** with the count of checks: P1 (774), P2 (41,731), P3 (3), P4 (902), P5 (84,501), P6 (5,313), P7 (246), P8 (186), P9 (239), submit (2,368),
-stop (940), resume (13), state (9,589), queue (2,365), export (573), errors (11,700), coverage (29). None was broken. `delete`, `night`, `publish`,
-`closure` and `speed` have no evidence, since `queue`, `nights`, `gpu` and `growth` did not run. In each record the checker detected all 22 planted
-violations that apply to it.
+**Held,** with the count of checks: P1 (1,629), P2 (51,298), P3 (4), P4 (4,453), P5 (85,821), P6 (8,243), P7 (556), P8 (204), P9 (549), submit
+(4,371), stop (5,990), resume (33), state (19,184), queue (3,502), export (732), errors (13,830), coverage (35), delete (3). None was broken. `night`,
+`publish`, `closure` and `speed` have no evidence, since `nights`, `gpu` and `growth` did not run. In each record the checker detected 22 of its 28
+planted violations and missed none; the others do not apply.
 
 The longest interval of `streams` followed a leader's kill while about 40 workers, each with a relay, shared the four cores with another cluster and a test suite.
 The next leader led after 2 s, the median shard took 0.57 s instead of 0.10 s, and the step then needed a correction.
+With that seed for 130 s, 0.4.1 and 10946401 ran at the same time on the same four cores. They saved 28 and 34 versions, with longest intervals of 11.3 and
+11.2 s, and both kept P1 to P9. Those runs ended before the faults that grow the fleet, so they do not repeat the 23 s.
 
 ## Two loads of concurrent operators
 
