@@ -267,6 +267,9 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [On a full disk, etcd can lack the room to restart for a minute (open)](bugs/storage/etcd-restarts-without-room-for-its-log.md)
 - [The horizon's last time step ignores the covariate of the next one (open)](bugs/forecaster/last-step-ignores-next-covariate.md)
 - [Covariate effects that the fit misses or distorts (open)](bugs/forecaster/effect-limits.md)
+- [Tables that the pooled baseline gets wrong (open)](bugs/forecaster/baseline-limits.md)
+- [A promotion whose effect has weakened makes the gate reject every model (open)](bugs/forecaster/weakened-effect-holds-every-model.md)
+- [Faults of many workers that slow several steps (open)](bugs/protocol/slow-steps-after-large-faults.md)
 - [An hourly lane lost its weekly peak day for four weeks after its volume tripled (open in part)](bugs/forecaster/rise-hides-weekly-peak.md)
 
 ### Fixed or refuted

@@ -2,12 +2,14 @@
 
 import numpy as np
 import pytest
-from data.data_fixtures import create_spec, get_date, open_task, write_csv
+from data.data_fixtures import create_spec, get_date, open_task, train_weights, write_csv
+from data.test_effect_regression import write_lanes
 
 from gradcode.dataset.windows import WindowReader
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.quality import judge_quality
-from gradcode.tasks.validation import ForecastValidation
+from gradcode.schema.records import JobRecord
+from gradcode.tasks.validation import ForecastValidation, compute_validation_metrics
 
 DAY_COUNT, HORIZON, LANE_COUNT = 560, 14, 60
 DAYS = np.arange(DAY_COUNT + HORIZON)
@@ -119,3 +121,19 @@ def test_small_error_in_a_long_off_season_passes(tmp_path):
     forecasts[:, 420:448] = means[:, 392:420]  # Like the baseline, it misses the season's start.
     _, metrics = judge_forecasts(create_task(tmp_path, means), forecasts)
     assert 0 < metrics["total_excess_all"] < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fit weights old events equally")
+def test_model_passes_after_the_effect_of_a_promotion_has_weakened(tmp_path):
+    days, factors = np.arange(730 + HORIZON), np.ones(730 + HORIZON)
+    factors[[30, 120, 200, 250]], factors[[400, 600]] = 3, 1.3  # 32 horizons begin on day 282.
+    means = np.outer(LANE_RATES[:10], WEEKDAY_FACTORS[days % 7] * factors)
+    targets = np.where(days < 730, np.random.default_rng(0).poisson(means), np.nan)
+    table = write_lanes(tmp_path, targets, promotion=1 * (factors > 1))
+    spec = create_spec(
+        tmp_path, table, shard_count=2, training={"batch_size": 64}, future_columns=("promotion",)
+    )
+    job, weights = JobRecord(spec, 200, 16), train_weights(spec, 200)
+    metrics = compute_validation_metrics(job, open_task(spec), weights)
+    verdict = judge_quality(TrainingConfig(quality_gate=True), 200, metrics)
+    assert verdict.result == "passed", verdict.reason

@@ -14,7 +14,7 @@ from protocol.protocol_fixtures import (
     list_probation_names,
     measure_step_seconds,
 )
-from protocol.test_collusion import start_single_lie
+from protocol.test_collusion import add_coalition, start_single_lie
 from protocol.test_endless_steps import send_to_leader
 from protocol.test_evidence import LIAR, LIE_VERSION, start_lie
 from simulation.adversary.search import MAX_SLOWDOWN, score_strategy
@@ -113,3 +113,11 @@ def test_workers_of_a_diana_job_supply_the_bundles_again_after_a_spike():
     schedule = replace(ONE_GROUP, compression=compression, amplitudes=amplitudes, step_count=7)
     metrics = finish_or_fail(Simulation(schedule)).history.commits[-1].record.metrics
     assert "supplied_bundles" not in metrics.event_counts
+
+
+@expect_failure("the first forged version excludes only two of the ten")
+def test_ten_colluders_that_forge_only_their_messages_slow_at_most_one_version():
+    schedule, names = replace(ONE_GROUP, seed=1, step_count=6), ONE_GROUP.worker_names[:10]
+    schedule = add_coalition(schedule, names, strategy="assigned", target="message")
+    commits = finish_or_fail(Simulation(schedule)).history.commits
+    assert sum("supplied_bundles" in commit.record.metrics.event_counts for commit in commits) <= 1
