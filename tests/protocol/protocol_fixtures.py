@@ -37,6 +37,12 @@ def run_schedule(schedule):
     return finish_simulation(Simulation(schedule))
 
 
+def list_memory_variants(schedule):
+    """Return schedule and, if it limits gradient_capacities, a copy with the default."""
+    variant = replace(schedule, gradient_capacities=Schedule.gradient_capacities)
+    return [schedule] if variant == schedule else [schedule, variant]
+
+
 def list_events(simulation, kind):
     events = (event for leader in simulation.leaders for event in leader.events.recent)
     return [event.message for event in events if event.kind == kind]

@@ -219,6 +219,13 @@ def test_diana_job_with_a_spike_and_fast_colluders_ends_in_time():
     assert run_attack(draw_attack(FIRST_REGROUPING_SEED + 960))[1] == []
 
 
+@pytest.mark.long
+def test_diana_job_with_a_spike_in_a_grown_fleet_is_safe():
+    """The expected failure below covers the delay, which can exceed the search's time limit."""
+    violations = run_attack(draw_attack(947614816))[1]
+    assert [item for item in violations if not item.startswith("unfinished job")] == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spike stays in the reference")
 def test_workers_send_the_bundles_of_a_diana_job_again_two_versions_after_a_spike():
     compression = CompressionConfig(reference="diana")

@@ -69,11 +69,11 @@ def test_a_far_faster_worker_signs_every_shard_once():
 
 @pytest.mark.parametrize(
     ("factors", "capacity", "max_count"),
-    [((1,), 5, 5), ((0.02,) + (1,) * 47, 5, 5), ((1,), 1000, 6)],
+    [((1,), 5, 5), ((0.02,) + (1,) * 47, 5, 5), ((1,), 1000, 5)],
     ids=["equal", "one_fast", "spare_memory"],
 )
 def test_a_worker_of_a_large_model_holds_few_gradients(factors, capacity, max_count, monkeypatch):
-    """With spare memory, that is one more than 1.8 shares of 2.75 tasks."""
+    """With spare memory, that is 1.8 shares of 2.75 tasks."""
     monkeypatch.setattr(scheduler, "SMALL_HELD_VALUE_COUNT", 0)
     simulation = start_fleet(factors, replace(SCHEDULE, gradient_capacities=(capacity,)))
     counts = set()

@@ -7,7 +7,12 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from protocol.protocol_fixtures import ONE_GROUP, finish_simulation, run_schedule
+from protocol.protocol_fixtures import (
+    ONE_GROUP,
+    finish_simulation,
+    list_memory_variants,
+    run_schedule,
+)
 from simulation.cluster import Simulation
 from simulation.promises import list_violations
 from simulation.schedule import FIRST_METADATA_SEED, Schedule, draw_schedule
@@ -28,7 +33,8 @@ for seed in range(12):
     "seed", [*range(100), *range(FIRST_METADATA_SEED, FIRST_METADATA_SEED + 30)]
 )
 def test_a_random_schedule_keeps_every_promise(seed):
-    run_schedule(draw_schedule(seed))
+    for schedule in list_memory_variants(draw_schedule(seed)):
+        run_schedule(schedule)
 
 
 def test_a_seed_gives_the_same_trace_in_another_process():

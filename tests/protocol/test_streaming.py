@@ -10,6 +10,7 @@ from protocol.protocol_fixtures import (
     count_recoveries,
     finish_simulation,
     list_events,
+    list_memory_variants,
     record_frames,
     run_until_planned,
     select_frames,
@@ -145,6 +146,7 @@ def test_all_workers_send_the_same_waves_from_different_relays(
 @pytest.mark.parametrize("seed", range(20))
 def test_a_random_schedule_with_streams_keeps_every_promise(monkeypatch, seed):
     enable_streaming(monkeypatch, stride=1 + seed % 2)
-    simulation = Simulation(draw_schedule(seed))
-    simulation.run_until()
-    assert list_violations(simulation) == []
+    for schedule in list_memory_variants(draw_schedule(seed)):
+        simulation = Simulation(schedule)
+        simulation.run_until()
+        assert list_violations(simulation) == []
