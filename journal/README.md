@@ -203,6 +203,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Changed tests of 0.5.0: losses, hooks and plans](design/changed-tests-0.5.0-declarations.md)
 - [Changed protocol tests of 0.5.0, and new searches](design/changed-tests-0.5.0-protocol.md)
 - [Changed tests of 0.5.0: the forecaster and the gate](design/changed-tests-0.5.0-forecaster.md)
+- [Other changed tests of 0.5.0, and P5 under replans](design/changed-tests-0.5.0-other.md)
 
 ### Measurements
 

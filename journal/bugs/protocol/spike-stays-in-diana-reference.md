@@ -6,6 +6,6 @@
 - **Cause,** by reading: the reference keeps 3/4 of its value in each step, while the scales are refined to the new gradient at once. The
   difference then exceeds the range of the prime, so honest parts decode wrongly, and the correction gives the bundle to the leader.
 - **Fix:** none was attempted. A reset of the reference changes digests and the stored state, and DIANA is not a default.
-- **Expected failures:** `protocol/test_open_limits.py -k diana`, and seed 947614816 of the forgery search in `protocol/test_liars_in_every_group.py`.
-  That attack on a grown fleet, with a spike, ends 63 simulated seconds after the search's limit, with no other violation. Its cause is
-  presumed from its counts: the leader supplied a bundle in 7 of 8 versions.
+- **Expected failures:** `protocol/test_open_limits.py -k diana`, and `protocol/test_liars_in_every_group.py -k two_versions_after`.
+  Seed 947614816 of the forgery search, an attack on a grown fleet with a spike, exceeded the search's time limit by 63 simulated seconds
+  in 0.4.1. It now ends in time, and its test checks every other violation.
