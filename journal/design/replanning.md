@@ -75,3 +75,18 @@ All figures here are from `simulation.fleet` with 480 workers, shards of 0.7 s a
 - **A snapshot of the newest state.** Replacements downloaded the parent of the newest plan. The replan for them then returned to an
   earlier parent, and all of them downloaded the weights a second time. While most workers lack weights, the snapshot is now of the newest final
   version. They apply the later updates, and can undo those.
+
+## Evidence of a replaced attempt
+
+An [independent review](changed-tests-0.5.0-other.md#p5-is-weaker-at-152be202) found that the first version let two lies go that 0.4.1 punished.
+Omitting the replan once an attempt has a part or a key would restore both, and lose nearly all of the gain. Two other changes were made.
+
+- The attestations of unverified shards become disputes. The save is not delayed: it came 7 s after the loss of a site, against 17 s in 0.4.1. But the leader
+  then recomputes those shards, 13 of 48 in the test, and a job that ends just then ends 11 to 28 s later. The test of a lost site therefore allows
+  those recomputations; its limit on the time is unchanged. The cost on a real fleet is not measured.
+- A trace covers the decoded bundles of an incomplete sum too.
+
+What remains is a wrong part that no relay could decode, because the bundle's other senders have left. The promise has always treated an unused
+part as silence, but 0.4.1 would have ordered further senders and then used it. So in the review's case of a wrong part, the liar is still not excluded, where 0.4.1
+excluded it. To close that, relays would report the signed digests of unused parts, and the leader would recompute those bundles.
+These two changes have tests that failed without them, and no independent check.

@@ -95,14 +95,17 @@ def test_sizes_that_repeat_are_no_change():
 
 
 @pytest.mark.parametrize("phase", ["plan", "key"])
-def test_loss_of_a_site_is_replanned_and_the_leader_computes_almost_nothing(phase):
+def test_loss_of_a_site_is_replanned_and_the_save_awaits_no_recomputation(phase):
     simulation = Simulation(replace(FLEET, group_count=12))
-    run_until_phase(simulation, phase)
+    step = run_until_phase(simulation, phase)
     remove_workers(simulation, simulation.schedule.worker_names[1::3])
     assert measure_seconds_until_saved(simulation, 3) < 12  # The leader would need 16 s.
     finish_simulation(simulation)
     assert count_recoveries(simulation, "replans") == 1
-    assert count_recoveries(simulation, "recomputed_shards") <= 2
+    # Only to judge the replaced attempt's attestations, which the save does not wait for.
+    attestations = step.verifier.round.attestations if step.verifier.round else {}
+    judged_count = sum(shard not in step.verifier.round.check.verified for shard in attestations)
+    assert count_recoveries(simulation, "recomputed_shards") <= 2 + judged_count
 
 
 def test_workers_keep_their_gradients_through_a_replan():
@@ -221,3 +224,39 @@ def test_replacements_download_one_snapshot_although_a_replan_needs_an_earlier_p
     assert list_events(simulation, "replan")
     replies = [f for f in select_frames(frames, SyncReply) if f.message.snapshot_id]
     assert len({frame.receiver for frame in replies}) == len(replies)
+
+
+def test_attestation_that_only_its_liar_has_signed_is_judged_after_a_replan():
+    lie = Lie(workers=("worker-0",), step=2, target="fingerprint")
+    schedule = replace(FLEET, group_count=12, behaviors=(lie,), step_count=3)
+    simulation = Simulation(schedule)
+    step = run_until_phase(simulation, "key")
+    co_signers = {n for names in step.attempt.tasks.checksums if "worker-0" in names for n in names}
+    remove_workers(simulation, sorted({*co_signers, *schedule.worker_names[1::3]} - {"worker-0"}))
+    simulation.run_until(lambda: step.verifier.round.attested.get("worker-0"))
+    remove_workers(simulation, ["worker-0"])
+    assert not get_excluded_names(simulation)
+    finish_simulation(simulation)
+    assert count_recoveries(simulation, "replans") == 1
+    assert get_excluded_names(simulation) == {"worker-0"}
+
+
+def test_wrong_part_in_an_incomplete_sum_is_traced_after_a_replan():
+    """Another group of the liar's site crashes before it sends, so that site has no sum."""
+    coding = structs.replace(FLEET.coding, spare_senders=0)
+    lie = Lie(workers=("worker-0",), step=2, target="message")
+    schedule = replace(FLEET, coding=coding, group_count=12, step_count=3)
+    simulation = Simulation(replace(schedule, behaviors=(lie,), liar_compute_factor=0.01))
+    groups = run_until_phase(simulation, "plan").attempt.tasks.groups
+    other_group = next(
+        groups[n] for n in schedule.worker_names[::3] if groups[n] != groups["worker-0"]
+    )
+    simulation.run_for_seconds(0.8)
+    names = {name for name, group in groups.items() if group == other_group}
+    remove_workers(simulation, sorted(names.union(schedule.worker_names[1::3])))
+    simulation.run_until(lambda: list_events(simulation, "replan"))
+    assert not get_excluded_names(simulation)
+    remove_workers(simulation, ["worker-0"])
+    finish_simulation(simulation)
+    assert get_excluded_names(simulation) == {"worker-0"}
+    assert list_events(simulation, "probation") == []

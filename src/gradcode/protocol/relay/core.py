@@ -326,7 +326,7 @@ class RelayCore:
             return [
                 evidence
                 for item in sums
-                if item.packed and (expected := trace.expected.get(item.task.slice_index))
+                if (expected := trace.expected.get(item.task.slice_index))
                 for evidence in item.adder.trace_bundles(trace.key, expected)
             ]
 
