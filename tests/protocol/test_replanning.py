@@ -260,3 +260,18 @@ def test_wrong_part_in_an_incomplete_sum_is_traced_after_a_replan():
     finish_simulation(simulation)
     assert get_excluded_names(simulation) == {"worker-0"}
     assert list_events(simulation, "probation") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no relay has decoded the part")
+def test_wrong_part_that_a_replan_leaves_unused_is_judged():
+    coding = structs.replace(FLEET.coding, spare_senders=0)
+    lie = Lie(workers=("worker-0",), step=2, target="message")
+    schedule = replace(FLEET, coding=coding, group_count=12, step_count=3)
+    simulation = Simulation(replace(schedule, behaviors=(lie,), liar_compute_factor=0.01))
+    step = run_until_phase(simulation, "plan")
+    simulation.run_until(lambda: step.senders.ordered_bytes.get("worker-0"))
+    remove_workers(simulation, schedule.worker_names[1::3])
+    simulation.run_for_seconds(0.1)
+    remove_workers(simulation, ["worker-0"])
+    finish_simulation(simulation)
+    assert get_excluded_names(simulation) == {"worker-0"}
