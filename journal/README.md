@@ -1021,6 +1021,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 
 - [CI: an append to a sum dataset raised `OverflowError` with NumPy 2.0.0](bugs/tests/ci-append-overflows-in-oldest-numpy.md)
 - [The ranks of a peer could stop at different versions, and then hung](bugs/tests/peer-ranks-stop-at-different-versions.md)
+- [A test of a restore's memory raced with an executor's thread](bugs/tests/restore-test-raced-with-a-thread.md)
 - [ci-1: a planted bug sometimes broke a second promise](bugs/tests/ci-1-planted-bug-breaks-two-promises.md)
 - [ci-3: a follower that joined late got slices that it could not build, and then probation](bugs/tests/ci-3-late-follower-gets-probation.md)
 - [ci-4: a report omitted a worker that had died with the leader](bugs/tests/ci-4-report-omits-a-worker-that-died-with-the-leader.md)

@@ -2,6 +2,7 @@
 
 import asyncio
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -116,7 +117,11 @@ def test_a_restore_retains_no_state_before_the_parent(stored_run, monkeypatch, i
     log = Mock(wraps=stored.log, read_snapshot=AsyncMock(return_value=None))
     if is_loaded:
         resources = load_job(spec, read_blob).resources
-        asyncio.run(restore_checkpoint(resources.numerics, resources.task, log, spec.job_id, 4))
+        restore = restore_checkpoint(resources.numerics, resources.task, log, spec.job_id, 4)
     else:
-        asyncio.run(reader.restore_version(spec, read_blob, log, 4))
+        restore = reader.restore_version(spec, read_blob, log, 4)
+    with asyncio.Runner() as runner:
+        # A descheduled thread retains its last result. A single one drops it before its next task.
+        runner.get_loop().set_default_executor(ThreadPoolExecutor(1))
+        runner.run(restore)
     assert is_first_retained[0] and not is_first_retained[-1]
