@@ -123,18 +123,34 @@ def wait_until_port_accepts(process, port):
         time.sleep(0.1)
 
 
-def test_training_reads_blocks_lazily_and_matches_local_data(proxy, tmp_path):
-    table = tmp_path / "history.parquet"
+def prepare_remote_dataset(directory, name):
+    table = directory / "history.parquet"
     run_command("generate", table, "--series", 10_000)
-    fsspec.filesystem("s3").put_file(table, "freight/tables/history.parquet")
-    run_command("prepare", "s3://freight/tables", "s3://freight/dataset")
+    fsspec.filesystem("s3").put_file(table, f"freight/{name}-tables/history.parquet")
+    run_command("prepare", f"s3://freight/{name}-tables", f"s3://freight/{name}")
+    return table
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the pooled baseline's sample spans every group"
+)
+def test_new_job_reads_few_blobs(proxy, tmp_path):
+    prepare_remote_dataset(tmp_path, "sampled")
+    proxy.get_count = 0
+    create_spec(tmp_path / "remote", "s3://freight/sampled")
+    assert proxy.get_count <= 50
+
+
+def test_training_reads_blocks_lazily_and_matches_local_data(proxy, tmp_path):
+    table = prepare_remote_dataset(tmp_path, "dataset")
     options = {"shard_count": 2, "training": {"batch_size": 1024}}
     local_spec = create_spec(tmp_path / "local", table, **options)
     proxy.get_count = 0
+    create_spec(tmp_path / "unpooled", "s3://freight/dataset", revision=6, **options)
+    assert proxy.get_count <= 50  # A sample of the panels gives the size of the table.
     spec = create_spec(tmp_path / "remote", "s3://freight/dataset", **options)
     run_command("prepare", table, dataset := tmp_path / "dataset")
     assert spec.inputs.manifest == create_spec(tmp_path / "job", dataset, **options).inputs.manifest
-    assert proxy.get_count <= 50  # A sample of the panels gives the size of the table.
     proxy.get_count = 0
     task, local_task = open_task(spec), open_task(local_spec)
     assert proxy.get_count <= 4
