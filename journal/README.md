@@ -207,6 +207,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 ### Measurements
 
+- [The first changes of 0.5.0 against 0.4.1, on one machine](design/first-comparison-of-0.5.0.md)
 - [Records of clients' calls](design/promise-record-0.4.1.md)
 - [Records of clients' calls for 0.5.0, forced faults and changed tests](design/promise-record-0.5.0.md)
 - [Suspicions about 0.4.0](design/suspicions-of-0.4.0.md)
