@@ -231,6 +231,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 
 - [A replan can leave a wrong part unused, and its sender is then not excluded](bugs/protocol/replan-leaves-a-wrong-part-unused.md)
 - [A new job reads most blobs of a dataset of up to 131,072 series](bugs/data/pooled-baseline-reads-every-group.md)
+- [The test of the fleet's table can measure too few versions](bugs/tests/fleet-table-test-measures-too-few-versions.md)
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bugs/tests/ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bugs/tests/ci-6-probation-kept-a-liar-from-its-exclusion.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bugs/data/d1-irregular-calendar.md)
