@@ -89,4 +89,6 @@ Omitting the replan once an attempt has a part or a key would restore both, and 
 What remains is a wrong part that no relay could decode, because the bundle's other senders have left. The promise has always treated an unused
 part as silence, but 0.4.1 would have ordered further senders and then used it. So in the review's case of a wrong part, the liar is still not excluded, where 0.4.1
 excluded it. To close that, relays would report the signed digests of unused parts, and the leader would recompute those bundles.
-These two changes have tests that failed without them, and no independent check.
+These two changes have tests that failed without them. An independent reviewer repeated the cases: the false attestation led to an exclusion in 6 of 6 runs,
+and the undecoded part in 0 of 3. By reading, the changes harm no honest node and block no save, but a lone attestation that the leader handles after
+the replan opens no dispute; that has no test yet. So P5 is still weaker in practice than at 375c741. The test of a lost site now allows 35 recomputations, where it allowed 2.
